@@ -19,6 +19,40 @@ public enum Safeguard {
     TERMS,
     /** A read gives a quorum what only one of its two replicas had, before it answers. {@code QuorumRows} */
     WRITE_BACK,
+    /** A replica votes without a join only if its machine's memory proves that its disk has forgotten nothing. {@code Vote} */
+    VOTE_NEEDS_PROOF,
+    /** A replica without that proof begins a new log. {@code Vote} */
+    NEW_LOG_AT_JOIN,
+    /** A term that a neighbour refuses is raised above the one that the neighbour knows. {@code Vote} */
+    TERM_GOES_ABOVE,
+    /** A join needs both neighbours. {@code Join} */
+    BOTH_NEIGHBOURS,
+    /** Their answers must make a quorum with each other, and with the one who joins. {@code Join} */
+    JOIN_ANSWERS_AGREE,
+    /** A join copies each shard in which a neighbour's lineage has more. {@code Join} */
+    JOIN_COPIES_FILLS,
+    /** Until a successor is admitted, a join that relies on it also covers its predecessor. {@code Join} */
+    JOIN_MEETS_PREDECESSORS,
+    /** A join beside a replica that does not vote also covers the other sites. {@code Join} */
+    JOIN_COVERS_OTHER_SITES,
+    /** In each it covers two replicas that vote, or else all. {@code OtherSites} */
+    TWO_VOTERS_OR_ALL,
+    /** After such a join a site's own catalog stays shut for a lease. {@code Join} */
+    CATALOG_STAYS_SHUT,
+    /** Rows that come by a stream are logged. {@code Intake} */
+    LOG_WHAT_STREAMS_BRING,
+    /** Also in a shard that is not filled. {@code Intake} */
+    UNFILLED_SHARDS_STORE,
+    /** A write that meets a row which a fill brought logs it all the same. {@code Commit} */
+    LOG_WHAT_MEETS_UNLOGGED,
+    /** A bare entry's row comes from the run that sent the entry. {@code Links} */
+    FETCH_FROM_SAME_RUN,
+    /** Whoever adopts a vector adopts its seals. {@code Intake} */
+    SEALS_TRAVEL,
+    /** The comparison after a trimmed log ends by adopting the vector. {@code Follower} */
+    COMPARISON_ADOPTS,
+    /** A file is not ingested if one of its keys has been written since it was built. {@code Load} */
+    INGEST_HIDES_NOTHING,
     /** A mirroring order's target stays live under a higher order, as it may have been promoted. {@code TableIncarnation} */
     KEEP_SUPERSEDED_LIVE,
     /** A write goes to every live storage. {@code LiveSet} */

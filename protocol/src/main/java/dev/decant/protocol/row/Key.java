@@ -22,7 +22,7 @@ public record Key(long hash, String text) implements Comparable<Key> {
         return new Key(hash, "");
     }
 
-    static long digest(byte[] bytes) {
+    public static long digest(byte[] bytes) {
         try {
             return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
                     .getLong();

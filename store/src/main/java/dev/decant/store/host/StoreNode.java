@@ -149,8 +149,7 @@ public final class StoreNode implements Network.Service {
         }
         return found.replica()
                 .current()
-                .orElseThrow(
-                        () -> new Unavailable("it waits for " + found.replica().waitingFor()));
+                .orElseThrow(() -> new Unavailable(found.replica().waitingFor()));
     }
 
     private CompletableFuture<Void> learn() {
@@ -202,7 +201,9 @@ public final class StoreNode implements Network.Service {
 
     private CompletableFuture<?> fence(Charter.Fence fence) {
         store.charters().learn(List.of(fence));
-        return keepNote().thenCompose(kept -> Async.map(replicas(), LocalReplica::drain));
+        return keepNote()
+                .thenCompose(kept -> Async.map(
+                        List.copyOf(hosted.values()), it -> it.replica().drain()));
     }
 
     private CompletableFuture<Void> keepNote() {

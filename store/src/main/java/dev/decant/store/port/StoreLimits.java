@@ -30,4 +30,99 @@ public interface StoreLimits {
     default Duration erasuresLast() {
         return Duration.ofMinutes(30);
     }
+
+    /** A replica reads, or fetches, at most this many keys in one go. */
+    default int keysAtOnce() {
+        return 1024;
+    }
+
+    /** A cell of this many bytes lies under a key of its own, so that a read of its version need not load it. */
+    default int apartBytes() {
+        return 16 << 10;
+    }
+
+    /** A replica refuses rows while this many bytes wait for its disk: of clients, of streams and of fills, each apart. */
+    default long queuedBytes() {
+        return 64 << 20;
+    }
+
+    /** A replica takes no rows while its disk has less room than this. */
+    default long leastFreeBytes() {
+        return 32 << 20;
+    }
+
+    /** Callers that may wait for one replica's vector. */
+    default int coversAtOnce() {
+        return 1 << 14;
+    }
+
+    /** A fill's rows go through a file if they have this many bytes. An ingest stops all writers for a moment. */
+    default int leastFileBytes() {
+        return 256 << 10;
+    }
+
+    /** Pieces of fills that wait are gathered into one file until it has this many bytes. */
+    default int gatheredBytes() {
+        return 4 << 20;
+    }
+
+    /** Files that one replica builds at once, at each pace. */
+    default int filesAtOnce() {
+        return 4;
+    }
+
+    /** How long a replica waits for a fill that its neighbour has had, before it copies the shard from there. */
+    default Duration fillGrace() {
+        return Duration.ofSeconds(4);
+    }
+
+    /** How long entries gather before they are sent to a neighbour. */
+    default Duration nearBatchEvery() {
+        return Duration.ofMillis(50);
+    }
+
+    /** The same, to another site. */
+    default Duration farBatchEvery() {
+        return Duration.ofMillis(100);
+    }
+
+    /** The same, for the catalog that all sites share, near or far. */
+    default Duration catalogBatchEvery() {
+        return Duration.ofMillis(5);
+    }
+
+    /** How long a follower waits for a bare entry's row to come by another way. */
+    default Duration fetchAfter() {
+        return Duration.ofMillis(50);
+    }
+
+    /** A stream's greatest credit, in pages. At least 2. */
+    default int streamPages() {
+        return 48;
+    }
+
+    /** A stream with nothing to send says so this often. That is all that an idle replica does. */
+    default Duration streamSilence() {
+        return Duration.ofSeconds(2);
+    }
+
+    /** How often a silent replica or site is tried. */
+    default Duration probeEvery() {
+        return Duration.ofSeconds(1);
+    }
+
+    /** The timeout of a replica's calls to other sites, which are given up sooner if a probe overtakes them. */
+    default Duration longestRoundTrip() {
+        return Duration.ofMinutes(60);
+    }
+
+    /** How long a log keeps an entry that every site has. */
+    default Duration logLasts() {
+        return Duration.ofDays(7);
+    }
+
+    /** The cap on one replica's logs. */
+    default long logBytes() {
+        return 8L << 30;
+    }
 }

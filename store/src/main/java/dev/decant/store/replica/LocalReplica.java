@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
@@ -40,6 +41,9 @@ public interface LocalReplica {
 
     /** The positions of the shard's last entries, trimmed or not. Nothing is logged for it beyond a vector that covers them. */
     LogVector lastLogged(Shard shard);
+
+    /** About how many bytes the shard's rows have, before compression, at a cost that does not grow with them. */
+    long sizeOf(Shard shard);
 
     /** Done once its vector covers that one. It hurries its streams, and fails once its patience has run out. */
     CompletableFuture<Void> cover(LogVector wanted, Duration patience);

@@ -1,27 +1,191 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.DiskSnapshot;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** One replica on its node, through all the openings of its disk. */
+/**
+ * One replica on its node, through all the openings of its disk. A disk that fails ends the run. It is then opened again, or
+ * set aside and rebuilt from the other replicas, or left alone, as the failure demands.
+ */
 public final class Replica {
+    private static final int MOST_DOUBLINGS = 4;
+
     private final ReplicaContext context;
+    private final ProtocolLoop loop;
+    private @Nullable Opening opening;
+    private String trouble = "its disk is not open yet";
+    private boolean isStopped;
+    private int failures;
 
     public Replica(ReplicaContext context) {
         this.context = context;
+        this.loop = context.ports().loop();
     }
 
-    public void start() {}
+    public void start() {
+        if (opening == null) {
+            open();
+        }
+    }
 
+    /** Done once the folder is closed. It is final. */
     public CompletableFuture<Void> stop() {
-        return CompletableFuture.allOf();
+        isStopped = true;
+        trouble = "it has been stopped";
+        return opening == null ? Async.done() : opening.end();
     }
 
+    /** The run that is open, if there is one. */
     public Optional<LocalReplica> current() {
-        return Optional.empty();
+        return Optional.ofNullable(opening == null ? null : opening.shown);
     }
 
+    /** Empty while it votes. Otherwise why it does not, in words for an operator. */
     public String waitingFor() {
-        return context.self() + " is not open";
+        return opening == null || opening.shown == null ? trouble : opening.shown.waitingFor();
+    }
+
+    /** Done once every change that was queued before is synced or can no longer land, also one of a run that has just ended. */
+    public CompletableFuture<Void> drain() {
+        return opening == null || opening.run == null ? Async.done() : opening.run.drain();
+    }
+
+    private void open() {
+        if (!isStopped) {
+            opening = new Opening();
+            opening.begin();
+        }
+    }
+
+    private boolean mayBeOnlyCopy() {
+        return context.roster().group().seats() == 1
+                && context.roster().otherSites().isEmpty();
+    }
+
+    private void record(Event event) {
+        context.ports().events().record(event, "", context.self() + ": " + trouble);
+    }
+
+    private final class Opening {
+        final long begunAt = loop.nanos();
+        final CompletableFuture<Void> opened = new CompletableFuture<>();
+        final CompletableFuture<Void> ended = new CompletableFuture<>();
+        boolean isEnding;
+
+        @Nullable
+        GuardedDisk disk;
+
+        @Nullable
+        Run run;
+
+        @Nullable
+        Run shown;
+
+        void begin() {
+            Roster roster = context.roster();
+            Async.call(() -> context.ports()
+                            .disks()
+                            .open(
+                                    roster.cluster(),
+                                    context.self().id(),
+                                    roster.group().cold(),
+                                    this::fail))
+                    .thenApply(raw -> disk = new GuardedDisk(raw, loop, this::fail))
+                    .whenComplete((guarded, failure) -> opened.complete(null))
+                    .thenCompose(this::load)
+                    .whenComplete((loaded, failure) -> {
+                        if (failure == null) {
+                            return;
+                        }
+                        Throwable cause = Async.cause(failure);
+                        if (cause instanceof DiskFailure known) {
+                            fail(known);
+                        } else if (cause.getCause() instanceof DiskFailure known) {
+                            fail(known);
+                        } else {
+                            PeriodicTask.reportIfBug(context.ports().events(), "", cause);
+                            fail(new DiskFailure(DiskFailure.Kind.PASSING, String.valueOf(cause.getMessage()), cause));
+                        }
+                    });
+        }
+
+        CompletableFuture<Void> load(GuardedDisk guarded) {
+            DiskSnapshot snapshot = guarded.snapshot();
+            return context.ports()
+                    .workers()
+                    .now(() -> ReplicaState.read(context.self().id().group(), snapshot))
+                    .whenComplete((state, failure) -> snapshot.close())
+                    .thenCompose(state -> {
+                        guarded.requireOpen();
+                        Run fresh = new Run(Core.of(context, guarded, state));
+                        run = fresh;
+                        return fresh.open().thenRun(() -> {
+                            guarded.requireOpen();
+                            context.onRun().accept(fresh);
+                            shown = fresh;
+                            fresh.start();
+                        });
+                    });
+        }
+
+        CompletableFuture<Void> end() {
+            return end(Async::done);
+        }
+
+        CompletableFuture<Void> end(Supplier<CompletableFuture<Void>> onceClosed) {
+            if (!isEnding) {
+                isEnding = true;
+                shown = null;
+                CompletableFuture<Void> closed = opened.thenCompose(done -> disk == null ? Async.done() : disk.close());
+                Futures.relay(
+                        closed.thenRun(() -> Optional.ofNullable(run).ifPresent(Run::ended))
+                                .thenCompose(done -> onceClosed.get()),
+                        ended);
+            }
+            return ended;
+        }
+
+        void fail(DiskFailure failure) {
+            if (isEnding) {
+                return;
+            }
+            String before = trouble;
+            if (failure.kind() == DiskFailure.Kind.DAMAGED && !mayBeOnlyCopy()) {
+                trouble = "its folder is damaged, and is set aside to be rebuilt from the other replicas: "
+                        + failure.getMessage();
+                record(Event.REPLICA_SET_ASIDE);
+                // If that fails, the damage is met again.
+                end(() -> Async.bestEffort(Async.call(
+                        () -> context.ports().disks().setAside(context.self().id()))));
+            } else {
+                trouble = switch (failure.kind()) {
+                            case PASSING -> "its disk has failed: ";
+                            case DAMAGED -> "its folder is damaged, and no other replica can rebuild it: ";
+                            case FOREIGN -> "it cannot use its folder: ";
+                        }
+                        + failure.getMessage();
+                if (!trouble.equals(before)) {
+                    record(Event.DISK_FAILED);
+                }
+            }
+            // Asking for a foreign folder again changes nothing in it, and its lock may have been let go by then.
+            end().thenRun(() -> loop.after(rest(), Replica.this::open));
+        }
+
+        Duration rest() {
+            Duration first = context.limits().retryAfter();
+            boolean hasLasted = loop.nanos() - begunAt > first.toNanos() << (MOST_DOUBLINGS + 1);
+            failures = hasLasted ? 0 : failures;
+            return first.multipliedBy(1L << Math.min(MOST_DOUBLINGS, failures++));
+        }
     }
 }

@@ -1,21 +1,42 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
+import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.port.Workers;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** A replica at one moment: rows, log, vector and shards all agree. Reading it blocks, so that belongs inside {@link Workers}. */
+/** A replica at one moment: rows, log, vector and shards all agree. Reading rows or the log blocks, so that belongs inside {@link Workers}. */
 public interface ReplicaSnapshot extends AutoCloseable {
     /**
      * @param keys in order, each once. A later page may have one again
      * @param next what to ask beyond for the next page, unless this is the last
      */
     record LoggedKeys(List<Key> keys, Optional<LogVector> next) {}
+
+    /** Of a folder that no replica has open. It blocks. */
+    static ReplicaSnapshot of(long group, DiskSnapshot disk) {
+        return new Snapshot(disk, ReplicaState.read(group, disk), Unavailable::new);
+    }
+
+    /** One row of such a folder, without reading anything else. */
+    static Optional<Row> rowOf(DiskSnapshot disk, Shard shard, Key key) {
+        return new RowView(disk, Unavailable::new).get(shard, key).map(StoredRow::row);
+    }
+
+    /** Whether such a folder has the row, and no fill has changed it since it was logged. */
+    static boolean isLogged(DiskSnapshot disk, Shard shard, Key key) {
+        return new RowView(disk, Unavailable::new)
+                .get(shard, key)
+                .filter(it -> it.logged() == StoredRow.Logged.NOW)
+                .isPresent();
+    }
 
     LogVector vector();
 

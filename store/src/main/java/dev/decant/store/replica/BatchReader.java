@@ -1,0 +1,109 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.replica.PeerCalls.Batch;
+import dev.decant.store.replica.PeerCalls.Changes;
+import dev.decant.store.replica.PeerCalls.Trimmed;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads one page of a replica's logs beyond a follower's vector. It blocks. */
+final class BatchReader {
+    private record Source(Shard shard, Origin origin) {}
+
+    private record Gathered(Map<Key, Row> rows, Map<Key, RowHead> heads) {}
+
+    private final Snapshot snapshot;
+    private final LogVector since;
+    private final Optional<Origin> withRows;
+    private final Map<Source, Gathered> gathered = new LinkedHashMap<>();
+    private final Set<Shard> seals = new LinkedHashSet<>();
+    private long room;
+    private long position;
+    private boolean isCut;
+
+    /** @param withRows the origin of the entries that go with their rows */
+    BatchReader(Snapshot snapshot, LogVector since, Optional<Origin> withRows, int pageBytes) {
+        this.snapshot = snapshot;
+        this.since = since;
+        this.withRows = withRows;
+        this.room = pageBytes;
+    }
+
+    Batch read() {
+        List<Trimmed> trimmed = new ArrayList<>();
+        for (ShardRecord record : snapshot.trimmedBeyond(since)) {
+            if (record.state().isSealed()) {
+                seals.add(record.shard());
+            } else {
+                trimmed.add(new Trimmed(record.shard(), record.trimmed()));
+            }
+        }
+        LogVector reached = snapshot.trimmed();
+        for (long log : snapshot.heldLogs()) {
+            if (!isCut) {
+                position = since.at(log);
+                snapshot.chunks(log, position, this::take);
+                reached = reached.raise(LogVector.of(log, position));
+            }
+        }
+        List<Changes> changes = new ArrayList<>();
+        gathered.forEach((source, it) -> changes.add(new Changes(
+                source.shard, source.origin, List.copyOf(it.rows.values()), List.copyOf(it.heads.values()))));
+        return new Batch(
+                since,
+                snapshot.vector(),
+                isCut ? Optional.of(reached) : Optional.empty(),
+                changes,
+                List.copyOf(seals),
+                trimmed);
+    }
+
+    private boolean take(long last, LogChunk chunk) {
+        Shard shard = chunk.shard();
+        if (snapshot.shard(shard).state().isSealed()) {
+            // The seal goes in place of the entries, since its own entry may lie beyond this batch.
+            if (hasRoom()) {
+                room--;
+                seals.add(shard);
+                position = last;
+            }
+            return !isCut;
+        }
+        List<RowHead> heads = chunk.beyond(position, last);
+        for (int i = 0; i < heads.size() && hasRoom(); i++) {
+            add(new Source(shard, chunk.origin()), heads.get(i));
+            position = last - heads.size() + i + 1;
+        }
+        return !isCut;
+    }
+
+    private boolean hasRoom() {
+        isCut = room <= 0;
+        return !isCut;
+    }
+
+    private void add(Source source, RowHead head) {
+        Gathered into =
+                gathered.computeIfAbsent(source, it -> new Gathered(new LinkedHashMap<>(), new LinkedHashMap<>()));
+        room -= Rows.weight(head.key());
+        if (!withRows.equals(Optional.of(source.origin))) {
+            into.heads.put(head.key(), head);
+        } else if (!into.rows.containsKey(head.key())) {
+            snapshot.get(source.shard, head.key()).ifPresent(row -> {
+                into.rows.put(row.key(), row);
+                room -= row.bytes();
+            });
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.call.ReplicaCalls.Found;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.replica.PendingRows.Place;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers {@link ReplicaCalls}. */
+final class ClientCalls {
+    private final Core core;
+
+    ClientCalls(Core core) {
+        this.core = core;
+    }
+
+    void serve(Handlers handlers, Coverage coverage) {
+        handlers.on(ReplicaCalls.READ, (site, read) -> read(read));
+        handlers.on(ReplicaCalls.SCAN, (site, scan) -> scan(scan));
+        handlers.on(ReplicaCalls.WRITE, (site, write) -> write(write));
+        handlers.on(ReplicaCalls.MARKS, (site, ask) -> CompletableFuture.completedFuture(marks(ask.shards())));
+        handlers.on(
+                ReplicaCalls.COVER,
+                (site, cover) ->
+                        coverage.await(cover.vector(), cover.patience()).thenApply(done -> marks(cover.shards())));
+    }
+
+    private ReplicaCalls.Marks marks(List<Shard> shards) {
+        return new ReplicaCalls.Marks(
+                core.state().vector(), shards.stream().map(core.state()::shard).toList());
+    }
+
+    private static void requireFilled(ShardRecord record) {
+        if (record.state() != ShardState.FILLED) {
+            throw new Unavailable("storage " + record.shard().storage() + " is not here: its shard is "
+                    + (record.state().isSealed() ? "sealed" : "not filled"));
+        }
+    }
+
+    private CompletableFuture<Call.Nothing> write(ReplicaCalls.Write write) {
+        Shard shard = write.shard();
+        List<Row> rows = write.rows();
+        requireFilled(core.state().shard(shard));
+        Rows.requireWithin(shard, rows);
+        for (Row row : rows) {
+            if (!row.isIntact()) {
+                throw new Unavailable("a row for storage " + shard.storage() + " came with a bad checksum");
+            }
+        }
+        Origin origin = write.original() ? Origin.ORIGINAL : Origin.REPEATED;
+        return core.queue()
+                .submit(WriteQueue.Kind.CLIENT, Rows.places(shard, rows), Rows.weight(rows), commit -> {
+                    requireFilled(commit.shard(shard));
+                    rows.forEach(row -> commit.write(shard, row, origin));
+                })
+                .thenApply(done -> Call.NOTHING);
+    }
+
+    private CompletableFuture<Found> read(ReplicaCalls.Read read) {
+        requireFilled(core.state().shard(read.shard()));
+        List<Place> places = new ArrayList<>(read.keys().size());
+        for (Key key : read.keys()
+                .subList(0, Math.min(read.keys().size(), core.limits().keysAtOnce()))) {
+            Rows.requireWithin(read.shard(), key);
+            places.add(new Place(read.shard(), key));
+        }
+        return core.reader().values(places).thenCompose(values -> {
+            // A purge may have overtaken the read, which must not then say that there is no such row.
+            requireFilled(core.state().shard(read.shard()));
+            return page(read, places, values);
+        });
+    }
+
+    private CompletableFuture<Found> page(ReplicaCalls.Read read, List<Place> places, List<Optional<byte[]>> values) {
+        List<RowHead> heads = new ArrayList<>();
+        int count = 0;
+        long bytes = 0;
+        while (count < places.size() && bytes < core.limits().pageBytes()) {
+            Key key = places.get(count).key();
+            byte[] value = values.get(count++).orElse(null);
+            if (value != null) {
+                bytes += Rows.weight(key) + (read.headsOnly() ? 0 : Layout.rowBytes(value));
+                if (read.headsOnly()) {
+                    heads.add(Layout.head(key, value));
+                }
+            }
+        }
+        Optional<Key> next =
+                count < read.keys().size() ? Optional.of(read.keys().get(count)) : Optional.empty();
+        if (read.headsOnly()) {
+            return CompletableFuture.completedFuture(new Found(List.of(), heads, next));
+        }
+        return core.reader().rows(places.subList(0, count), values).thenApply(stored -> {
+            List<Row> rows = new ArrayList<>(stored.size());
+            stored.forEach(it -> it.ifPresent(found -> rows.add(found.row())));
+            return new Found(rows, List.of(), next);
+        });
+    }
+
+    private CompletableFuture<Found> scan(ReplicaCalls.Scan scan) {
+        requireFilled(core.state().shard(scan.shard()));
+        int pageBytes = core.limits().pageBytes();
+        return core.reader().atOneMoment(view -> {
+            List<Row> rows = new ArrayList<>();
+            List<RowHead> heads = new ArrayList<>();
+            List<Key> next = new ArrayList<>(1);
+            long[] bytes = {0};
+            view.scan(scan.shard(), scan.from(), scan.to(), (key, value) -> {
+                if (rows.size() + heads.size() >= Math.max(1, scan.limit()) || bytes[0] >= pageBytes) {
+                    next.add(key);
+                    return false;
+                }
+                bytes[0] += Rows.weight(key) + (scan.headsOnly() ? 0 : Layout.rowBytes(value));
+                return scan.headsOnly()
+                        ? heads.add(Layout.head(key, value))
+                        : rows.add(view.row(scan.shard(), key, value));
+            });
+            return new Found(rows, heads, next.stream().findFirst());
+        });
+    }
+}

@@ -1,0 +1,108 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.Peers;
+import dev.decant.store.format.Holder;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.port.Workers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What all parts of one run share: its disk, what it knows of that, and the ways to read and change it. */
+record Core(
+        ReplicaContext context,
+        GuardedDisk disk,
+        ReplicaState state,
+        RowReader reader,
+        PendingRows pending,
+        WriteQueue queue) {
+
+    static Core of(ReplicaContext context, GuardedDisk disk, ReplicaState state) {
+        RowReader reader = new RowReader(disk, context.ports().workers());
+        PendingRows pending = new PendingRows(reader);
+        return new Core(context, disk, state, reader, pending, new WriteQueue(context, disk, state, pending));
+    }
+
+    Holder self() {
+        return context.self();
+    }
+
+    StoreLimits limits() {
+        return context.limits();
+    }
+
+    Roster roster() {
+        return context.roster();
+    }
+
+    Peers peers() {
+        return context.quorums().peers();
+    }
+
+    Workers workers() {
+        return context.ports().workers();
+    }
+
+    ProtocolLoop loop() {
+        return context.ports().loop();
+    }
+
+    long nanos() {
+        return loop().nanos();
+    }
+
+    boolean isOpen() {
+        return disk.isOpen();
+    }
+
+    boolean isFar(String site) {
+        return !site.equals(self().site());
+    }
+
+    /** The other holders of its site that may be voting. */
+    List<Holder> neighbours() {
+        return roster().group().candidatesIn(self().site()).stream()
+                .filter(it -> !it.id().equals(self().id()))
+                .toList();
+    }
+
+    /** The task is dropped if the run has ended by then. */
+    void after(Duration delay, Runnable task) {
+        loop().after(delay, () -> {
+            if (isOpen()) {
+                task.run();
+            }
+        });
+    }
+
+    CompletableFuture<Snapshot> snapshot() {
+        return queue.betweenSyncs(
+                () -> CompletableFuture.completedFuture(new Snapshot(disk.snapshot(), state, disk::damaged)));
+    }
+
+    /** Reads a new snapshot beside the loop. */
+    <T> CompletableFuture<T> read(Function<Snapshot, T> work) {
+        return snapshot()
+                .thenCompose(snapshot -> Async.call(() -> workers().now(() -> work.apply(snapshot)))
+                        .whenComplete((result, failure) -> snapshot.close()));
+    }
+
+    /** The rest after so many failures in a row. It stays short, as what failed may be back at any moment. */
+    Duration restAfter(int failures) {
+        Duration rest = limits().retryAfter().dividedBy(4).multipliedBy(1L << Math.min(failures, 16));
+        return rest.compareTo(limits().probeEvery()) < 0 ? rest : limits().probeEvery();
+    }
+
+    void record(Event event, String detail) {
+        context.ports().events().record(event, "", detail.isEmpty() ? self().toString() : self() + ": " + detail);
+    }
+
+    void reportIfBug(Throwable failure) {
+        PeriodicTask.reportIfBug(context.ports().events(), "", failure);
+    }
+}

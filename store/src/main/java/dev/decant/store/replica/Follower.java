@@ -1,0 +1,106 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.replica.PeerCalls.Batch;
+import dev.decant.store.replica.PeerCalls.Changes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Applies batches of other replicas' logs. It keeps one invariant, from which replication, repair and catching up all follow:
+ * <em>for every entry that a replica's vector covers, its own log has or had an entry of that key that is no older, or else the
+ * shard's seal</em>. So whoever has read one replica's logs to their end may adopt that replica's whole vector.
+ */
+final class Follower {
+    private final Core core;
+    private final Links links;
+    private final Coverage coverage;
+    private final Comparisons comparisons;
+
+    Follower(Core core, Links links, Coverage coverage) {
+        this.core = core;
+        this.links = links;
+        this.coverage = coverage;
+        this.comparisons = new Comparisons(core, links);
+    }
+
+    /** Covers the vector that the other has when it first answers, all from one run. Gives that answer. */
+    CompletableFuture<Answer<Batch>> catchUp(Holder other) {
+        return links.call(other, PeerCalls.CATCH_UP, position())
+                .thenCompose(first -> applyNow(first, first.body())
+                        .thenCompose(applied -> Async.repeatWhile(
+                                () -> !core.state().vector().covers(first.body().vector()),
+                                () -> links.callAgain(first, PeerCalls.CATCH_UP, position())
+                                        .thenCompose(it -> applyNow(first, it))))
+                        .thenApply(covered -> first));
+    }
+
+    private PeerCalls.Position position() {
+        return new PeerCalls.Position(core.state().vector());
+    }
+
+    private CompletableFuture<Void> applyNow(Answer<?> sender, Batch batch) {
+        return apply(sender, batch, Async.done(), Duration.ZERO);
+    }
+
+    /**
+     * Stores a batch's rows at once, and adopts its vector after the batch before it.
+     *
+     * @param grace how long a row that is lacking may take to come by another way, before it is fetched
+     */
+    CompletableFuture<Void> apply(Answer<?> sender, Batch batch, CompletableFuture<Void> previous, Duration grace) {
+        if (core.state().vector().covers(batch.reaches())) {
+            return previous;
+        }
+        Intake intake = new Intake(core, links, sender);
+        List<Intake.Entry> bare = new ArrayList<>();
+        batch.changes()
+                .forEach(some ->
+                        some.heads().forEach(it -> bare.add(new Intake.Entry(some.shard(), some.origin(), it))));
+        return comparisons
+                .run(sender, batch)
+                .thenCompose(compared -> intake.sift(bare))
+                .thenCompose(sifted -> {
+                    List<Changes> rows = new ArrayList<>(sifted.unlogged());
+                    batch.changes().stream().filter(it -> !it.rows().isEmpty()).forEach(rows::add);
+                    if (sifted.lacking().isEmpty() && (rows.isEmpty() || previous.isDone())) {
+                        return previous.thenCompose(done -> adopt(intake, batch, rows, grace));
+                    }
+                    CompletableFuture<Void> waited = isHurried(grace) ? Async.done() : Async.sleep(core.loop(), grace);
+                    return intake.store(rows, List.of())
+                            .thenCompose(stored -> sifted.lacking().isEmpty() ? Async.done() : waited)
+                            .thenCompose(done -> intake.obtain(sifted.lacking()))
+                            .thenCompose(obtained -> previous)
+                            .thenCompose(done -> adopt(intake, batch, List.of(), Duration.ZERO));
+                });
+    }
+
+    private boolean isHurried(Duration grace) {
+        return grace.isZero() || coverage.isAwaited();
+    }
+
+    private CompletableFuture<Void> adopt(Intake intake, Batch batch, List<Changes> rows, Duration grace) {
+        boolean mayWait = rows.isEmpty()
+                && batch.seals().isEmpty()
+                && batch.cutAt().isEmpty()
+                && !isHurried(grace)
+                && core.state().group() != Group.CATALOG;
+        return intake.store(
+                mayWait ? WriteQueue.Kind.PASSENGER : WriteQueue.Kind.STREAM, rows, batch.seals(), commit -> {
+                    if (!commit.covers(batch.since())) {
+                        throw new Unavailable("a batch of a stream is missing");
+                    }
+                    if (!batch.trimmed().isEmpty() && !Safeguard.COMPARISON_ADOPTS.holds()) {
+                        throw new Unavailable("a log does not reach back far enough");
+                    }
+                    commit.adopt(batch.reaches());
+                });
+    }
+}

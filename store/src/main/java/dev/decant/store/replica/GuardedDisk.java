@@ -1,0 +1,160 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.DiskSnapshot;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A disk whose first failure ends the run, whoever meets it. Its callers see only {@link Unavailable}. */
+final class GuardedDisk {
+    private final Disk disk;
+    private final ProtocolLoop loop;
+    private final Consumer<DiskFailure> onFailure;
+    private boolean open = true;
+
+    GuardedDisk(Disk disk, ProtocolLoop loop, Consumer<DiskFailure> onFailure) {
+        this.disk = disk;
+        this.loop = loop;
+        this.onFailure = onFailure;
+    }
+
+    static Unavailable closed() {
+        return new Unavailable("the replica has closed its disk");
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    CompletableFuture<List<Optional<byte[]>>> rows(List<byte[]> keys) {
+        return guard(() -> disk.get(Disk.Column.ROWS, keys), false);
+    }
+
+    CompletableFuture<Void> write(DiskBatch batch) {
+        return guard(() -> disk.write(batch), true);
+    }
+
+    CompletableFuture<Void> ingest(List<Disk.StagedFile> files) {
+        return guard(() -> disk.ingest(files), true);
+    }
+
+    Disk.StagedFile stage(List<Disk.Entry> entries) {
+        return blocking(() -> disk.stage(entries));
+    }
+
+    void reclaim(Layout.Span span) {
+        whileOpen(() -> disk.reclaim(Disk.Column.ROWS, span.from(), span.to()));
+    }
+
+    long sizeOf(Layout.Span span) {
+        requireOpen();
+        return blocking(() -> disk.sizeOf(Disk.Column.ROWS, span.from(), span.to()));
+    }
+
+    void vouch(byte[] note) {
+        whileOpen(() -> disk.vouch(note));
+    }
+
+    Optional<byte[]> proof() {
+        return blocking(disk::proof);
+    }
+
+    DiskSnapshot snapshot() {
+        requireOpen();
+        DiskSnapshot snapshot = blocking(disk::snapshot);
+        return new DiskSnapshot() {
+            @Override
+            public Optional<byte[]> get(Disk.Column column, byte[] key) {
+                return blocking(() -> snapshot.get(column, key));
+            }
+
+            @Override
+            public void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+                if (Arrays.compareUnsigned(from, to) < 0) {
+                    run(() -> snapshot.scan(column, from, to, visitor));
+                }
+            }
+
+            @Override
+            public void close() {
+                snapshot.close();
+            }
+        };
+    }
+
+    CompletableFuture<Void> close() {
+        open = false;
+        return Async.bestEffort(Async.call(disk::close));
+    }
+
+    /** For what no intact disk can hold. Any thread may call it. */
+    Unavailable damaged(String what) {
+        return report(new DiskFailure(DiskFailure.Kind.DAMAGED, what, null));
+    }
+
+    void requireOpen() {
+        if (!open) {
+            throw closed();
+        }
+    }
+
+    private void whileOpen(Runnable call) {
+        requireOpen();
+        run(call);
+    }
+
+    private void run(Runnable call) {
+        try {
+            call.run();
+        } catch (DiskFailure failure) {
+            throw report(failure);
+        }
+    }
+
+    private <T> T blocking(Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (DiskFailure failure) {
+            throw report(failure);
+        }
+    }
+
+    private Unavailable report(DiskFailure failure) {
+        loop.execute(() -> onFailure.accept(failure));
+        return refusal(failure);
+    }
+
+    private static Unavailable refusal(Throwable cause) {
+        return new Unavailable("its disk has failed: " + cause.getMessage(), cause);
+    }
+
+    private <T> CompletableFuture<T> guard(Supplier<CompletableFuture<T>> call, boolean isWrite) {
+        if (!open) {
+            return CompletableFuture.failedFuture(closed());
+        }
+        return Async.call(call).handle((result, failure) -> {
+            if (failure == null) {
+                requireOpen();
+                return result;
+            }
+            Throwable cause = Async.cause(failure);
+            if (cause instanceof DiskFailure known) {
+                onFailure.accept(known);
+            } else if (isWrite) {
+                // The disk may have the write, so what is in memory can no longer be trusted to match it.
+                onFailure.accept(new DiskFailure(DiskFailure.Kind.PASSING, cause.toString(), cause));
+            }
+            throw refusal(cause);
+        });
+    }
+}

@@ -1,0 +1,154 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.replica.PeerCalls.Changes;
+import dev.decant.store.replica.PeerCalls.Wanted;
+import dev.decant.store.replica.PendingRows.Place;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Stores what one run of another replica has told of, and fetches the rows of the bare entries that this one lacks. */
+final class Intake {
+    record Entry(Shard shard, Origin origin, RowHead head) {}
+
+    /** @param unlogged changes that add nothing, but have the rows logged which a fill has brought here */
+    record Sifted(List<Entry> lacking, List<Changes> unlogged) {}
+
+    private final Core core;
+    private final Links links;
+    private final Answer<?> sender;
+
+    Intake(Core core, Links links, Answer<?> sender) {
+        this.core = core;
+        this.links = links;
+        this.sender = sender;
+    }
+
+    CompletableFuture<Sifted> sift(List<Entry> entries) {
+        Sifted sifted = new Sifted(new ArrayList<>(), new ArrayList<>());
+        return Async.forEach(slices(entries), 1, slice -> sift(slice, sifted)).thenApply(done -> sifted);
+    }
+
+    private List<List<Entry>> slices(List<Entry> entries) {
+        int size = core.limits().keysAtOnce();
+        List<List<Entry>> slices = new ArrayList<>();
+        for (int from = 0; from < entries.size(); from += size) {
+            slices.add(entries.subList(from, Math.min(entries.size(), from + size)));
+        }
+        return slices;
+    }
+
+    private CompletableFuture<Void> sift(List<Entry> slice, Sifted into) {
+        List<Entry> open = slice.stream()
+                .filter(it -> !core.state().shard(it.shard).state().isSealed())
+                .toList();
+        return core.reader()
+                .values(open.stream()
+                        .map(it -> new Place(it.shard, it.head.key()))
+                        .toList())
+                .thenAccept(values -> {
+                    for (int i = 0; i < open.size(); i++) {
+                        Entry entry = open.get(i);
+                        Key key = entry.head.key();
+                        byte[] value = values.get(i).orElse(null);
+                        if (value == null || !Layout.head(key, value).covers(entry.head)) {
+                            into.lacking.add(entry);
+                        } else if (Layout.logged(value) != StoredRow.Logged.NOW) {
+                            into.unlogged.add(new Changes(
+                                    entry.shard, Origin.REPEATED, List.of(Row.claiming(key, 0)), List.of()));
+                        }
+                    }
+                });
+    }
+
+    /** Done once every entry's row is stored and logged here, or its shard is sealed. */
+    CompletableFuture<Void> obtain(List<Entry> entries) {
+        // Each slice is sifted just before its fetch, as another stream may have brought its rows by then.
+        int atOnce = core.isFar(sender.from().site()) ? 4 : 2;
+        return Async.forEach(
+                slices(entries),
+                atOnce,
+                slice -> sift(slice)
+                        .thenCompose(sifted ->
+                                CompletableFuture.allOf(store(sifted.unlogged, List.of()), fetch(sifted.lacking))));
+    }
+
+    private CompletableFuture<Void> fetch(List<Entry> lacking) {
+        int[] next = {0};
+        return Async.repeatWhile(
+                () -> next[0] < lacking.size(),
+                () -> links.callAgain(sender, PeerCalls.FETCH, wanted(lacking.subList(next[0], lacking.size())))
+                        .thenCompose(fetched -> {
+                            next[0] += fetched.answered();
+                            return store(fetched.changes(), fetched.seals());
+                        }));
+    }
+
+    private static PeerCalls.Fetch wanted(List<Entry> entries) {
+        List<Wanted> wanted = new ArrayList<>();
+        Wanted last = null;
+        for (Entry entry : entries) {
+            if (last == null || !last.shard().equals(entry.shard) || last.origin() != entry.origin) {
+                last = new Wanted(entry.shard, entry.origin, new ArrayList<>());
+                wanted.add(last);
+            }
+            last.keys().add(entry.head.key());
+        }
+        return new PeerCalls.Fetch(wanted);
+    }
+
+    CompletableFuture<Void> store(List<Changes> changes, List<Shard> seals) {
+        return seals.isEmpty() && changes.stream().allMatch(it -> it.rows().isEmpty())
+                ? Async.done()
+                : store(WriteQueue.Kind.STREAM, changes, seals, commit -> {});
+    }
+
+    /** Stores the rows of the changes, then the seals, and then does the last step, all in one sync. */
+    CompletableFuture<Void> store(
+            WriteQueue.Kind kind, List<Changes> changes, List<Shard> seals, Consumer<Commit> last) {
+        String site = sender.from().site();
+        boolean isFar = core.isFar(site);
+        if (isFar && !core.roster().hears(site)) {
+            return CompletableFuture.failedFuture(new Unavailable("site " + site + " may have been retired"));
+        }
+        List<Place> places = new ArrayList<>();
+        long bytes = 0;
+        for (Changes some : changes) {
+            places.addAll(Rows.places(some.shard(), some.rows()));
+            bytes += Rows.weight(some.rows());
+        }
+        return core.queue().submit(kind, places, bytes, commit -> {
+            changes.forEach(it -> merge(commit, it, isFar));
+            if (Safeguard.SEALS_TRAVEL.holds()) {
+                seals.forEach(commit::seal);
+            }
+            last.accept(commit);
+        });
+    }
+
+    private static void merge(Commit commit, Changes changes, boolean isFar) {
+        ShardState state = commit.shard(changes.shard()).state();
+        if (state.isSealed() || (state == ShardState.UNFILLED && !Safeguard.UNFILLED_SHARDS_STORE.holds())) {
+            return;
+        }
+        // A client's write that came by way of a neighbour has still to reach the other sites.
+        Origin near = changes.origin() == Origin.ORIGINAL ? Origin.ORIGINAL : Origin.REPEATED;
+        for (Row row : changes.rows()) {
+            if (Safeguard.LOG_WHAT_STREAMS_BRING.holds()) {
+                commit.write(changes.shard(), row, isFar ? Origin.AFAR : near);
+            } else {
+                commit.writeUnlogged(changes.shard(), row);
+            }
+        }
+    }
+}

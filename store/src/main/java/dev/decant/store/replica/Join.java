@@ -1,0 +1,254 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Term;
+import dev.decant.store.format.Voice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One attempt of a replica that may have forgotten something to get back all that it ever acknowledged.
+ *
+ * <p>Each such write is on a neighbour too, or still on its way there. So each neighbour first syncs the new term, after which
+ * no answer of an earlier run makes a quorum with its own, and the replica then takes all that the neighbour has.
+ */
+final class Join {
+    private final Core core;
+    private final Links links;
+    private final Follower follower;
+    private final MissedFills fills;
+    private final Supplier<Voice> voice;
+    private final ReplicaId self;
+    private final List<Answer<?>> answers = new ArrayList<>();
+    private Supplier<String> waitingFor = () -> "";
+    private Term term = Term.NONE;
+
+    Join(Core core, Links links, Follower follower, MissedFills fills, Supplier<Voice> voice) {
+        this.core = core;
+        this.links = links;
+        this.follower = follower;
+        this.fills = fills;
+        this.voice = voice;
+        this.self = core.self().id();
+    }
+
+    /** Empty unless it is in a step that may last. */
+    String waitingFor() {
+        return waitingFor.get();
+    }
+
+    /** Gives the term in which the replica may vote. */
+    CompletableFuture<Term> run() {
+        term = core.state().terms().own();
+        Group view = core.roster().group();
+        return chooseNeighbours(view)
+                .thenCompose(this::meetAll)
+                .thenCompose(met -> isInDoubt() ? lookFurther() : Async.done())
+                .thenRun(this::requireQuorums)
+                .thenCompose(agreed ->
+                        isAdmitted(view) ? Async.done() : core.roster().admit())
+                .thenCompose(admitted -> stayShut())
+                .thenApply(open -> {
+                    requireLatestTerm();
+                    return term;
+                });
+    }
+
+    private boolean isAdmitted(Group view) {
+        return view.holder(self).orElse(core.self()).admitted();
+    }
+
+    /** Any choice is safe. But only with the latest holders whose terms are out can the answers make a quorum. */
+    private CompletableFuture<List<Holder>> chooseNeighbours(Group view) {
+        List<Holder> others = core.neighbours();
+        if (isAdmitted(view) && others.stream().allMatch(Holder::admitted)) {
+            return CompletableFuture.completedFuture(latestBegun(others, List.of()));
+        }
+        List<Answer<?>> heard = new ArrayList<>();
+        return Async.map(others, it -> Async.bestEffort(ping(it).thenAccept(heard::add)))
+                .thenCompose(asked -> {
+                    List<Holder> chosen = latestBegun(others, heard);
+                    return (isAdmitted(view) || isOut(self, heard) ? Async.done() : prepareToSucceed(view, chosen))
+                            .thenApply(ready -> chosen);
+                });
+    }
+
+    private List<Holder> latestBegun(List<Holder> others, List<Answer<?>> heard) {
+        Map<Integer, Holder> bySeat = new TreeMap<>();
+        for (Holder other : others) {
+            boolean isKnown = core.state().terms().known().get(other.seat()).rank()
+                    == other.id().rank();
+            if (other.seat() != self.seat() && (other.admitted() || isKnown || isOut(other.id(), heard))) {
+                // Each seat begins with the next, so that the replicas of a node that returns do not all read from one.
+                bySeat.put(Math.floorMod(other.seat() - self.seat(), Group.FULL_SEATS), other);
+            }
+        }
+        return List.copyOf(bySeat.values());
+    }
+
+    private static boolean isOut(ReplicaId id, List<Answer<?>> heard) {
+        return heard.stream()
+                .anyMatch(it -> !it.from().id().equals(id)
+                        && it.voice().terms().get(id.seat()).rank() == id.rank());
+    }
+
+    /** A successor's term ends its predecessor's vote. So it first gets the rows, and begins only while the others vote. */
+    private CompletableFuture<Void> prepareToSucceed(Group view, List<Holder> neighbours) {
+        Holder source = neighbours.isEmpty() ? view.admitted(self.site(), self.seat()) : neighbours.get(0);
+        return ping(source)
+                .thenCompose(this::takeAllOf)
+                .thenCompose(taken -> allVote(neighbours))
+                .thenAccept(vote -> {
+                    if (!vote) {
+                        throw new Unavailable("it takes over only while both of its neighbours vote");
+                    }
+                });
+    }
+
+    private CompletableFuture<Answer<PeerCalls.Position>> ping(Holder holder) {
+        return links.call(holder, PeerCalls.PING, Call.NOTHING);
+    }
+
+    private CompletableFuture<Boolean> allVote(List<Holder> holders) {
+        return Async.map(holders, this::ping)
+                .thenApply(all -> all.stream().allMatch(it -> it.voice().voting()));
+    }
+
+    private CompletableFuture<Void> meetAll(List<Holder> neighbours) {
+        if (neighbours.size() != core.roster().group().seats() - 1) {
+            throw new IllegalStateException("a seat of " + core.self() + " has no admitted holder");
+        }
+        if (!Safeguard.BOTH_NEIGHBOURS.holds() && neighbours.size() > 1) {
+            return meet(neighbours.get(0))
+                    .exceptionallyCompose(silent -> meet(neighbours.get(1)))
+                    .thenAccept(answers::add);
+        }
+        return Async.forEach(neighbours, 1, it -> meet(it).thenAccept(answers::add));
+    }
+
+    /** Has the other sync this term, covers its marks as of then, and takes its terms. */
+    private CompletableFuture<Answer<PeerCalls.Known>> meet(Holder other) {
+        return links.call(other, PeerCalls.ANNOUNCE, new PeerCalls.Announce(self.seat(), term))
+                .thenCompose(answer -> {
+                    List<Term> known = answer.body().terms();
+                    return (known.get(self.seat()).isAfter(term) ? Async.done() : takeAllOf(answer))
+                            .thenCompose(taken -> core.queue().submit(commit -> {
+                                for (int seat = 0; seat < Group.FULL_SEATS; seat++) {
+                                    commit.learn(seat, known.get(seat));
+                                }
+                            }))
+                            .thenApply(learnt -> {
+                                requireLatestTerm();
+                                return answer;
+                            });
+                });
+    }
+
+    private CompletableFuture<Void> takeAllOf(Answer<?> other) {
+        // The second round shows that the copies came from the same run, and brings the seal of a shard that was not
+        // copied.
+        return follow(other)
+                .thenCompose(done -> Safeguard.JOIN_COPIES_FILLS.holds()
+                        ? fills.copyAll(other)
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(hasCopied -> hasCopied ? follow(other) : Async.done());
+    }
+
+    private CompletableFuture<Void> follow(Answer<?> other) {
+        return follower.catchUp(other.from()).thenAccept(answer -> Links.requireSameRun(other, answer));
+    }
+
+    /** A neighbour that does not vote, or does not exist, may lack the same writes as this replica. */
+    private boolean isInDoubt() {
+        return core.roster().group().seats() < Group.FULL_SEATS
+                || answers.stream().anyMatch(it -> !it.voice().voting());
+    }
+
+    private CompletableFuture<Void> lookFurther() {
+        return (Safeguard.JOIN_MEETS_PREDECESSORS.holds()
+                        ? core.roster().readGroup().thenCompose(this::meetPredecessors)
+                        : Async.done())
+                .thenCompose(met -> Safeguard.JOIN_COVERS_OTHER_SITES.holds() ? coverOtherSites() : Async.done());
+    }
+
+    /** Otherwise two successors could join each other and the third, and leave a write behind on their two predecessors. */
+    private CompletableFuture<Void> meetPredecessors(Group now) {
+        if (now.isSuperseded(self)
+                || answers.stream().anyMatch(it -> now.isSuperseded(it.from().id()))) {
+            throw new Unavailable("a replica of its group has moved to another node");
+        }
+        List<Holder> predecessors = new ArrayList<>();
+        // A neighbour counts as it was known before it answered: it may have been admitted only since.
+        answers.stream()
+                .map(Answer::from)
+                .filter(it -> !it.admitted())
+                .forEach(it -> predecessors.add(now.admitted(self.site(), it.seat())));
+        if (!isAdmitted(now)) {
+            predecessors.add(now.admitted(self.site(), self.seat()));
+        }
+        return Async.forEach(predecessors, 1, this::meet);
+    }
+
+    private CompletableFuture<Void> coverOtherSites() {
+        OtherSites sites = new OtherSites(core, links, follower);
+        waitingFor = sites::waitingFor;
+        CompletableFuture<Void> covered = sites.cover();
+        if (core.roster().group().seats() == Group.FULL_SEATS) {
+            giveUpOnceNeighboursVote(covered);
+        }
+        return covered;
+    }
+
+    /** The next attempt then needs no other site. */
+    private void giveUpOnceNeighboursVote(CompletableFuture<Void> covered) {
+        core.after(core.limits().probeEvery(), () -> {
+            if (!covered.isDone()) {
+                allVote(answers.stream().map(Answer::from).toList()).whenComplete((vote, failure) -> {
+                    if (failure == null && vote) {
+                        covered.completeExceptionally(new Unavailable("its neighbours have just begun to vote"));
+                    }
+                    giveUpOnceNeighboursVote(covered);
+                });
+            }
+        });
+    }
+
+    /** A neighbour may have lost its disk after it answered, and have joined again without what it had yet to pass on. */
+    private void requireQuorums() {
+        requireLatestTerm();
+        List<Voice> voices = new ArrayList<>(List.of(voice.get()));
+        for (Answer<?> answer : answers) {
+            if (Safeguard.JOIN_ANSWERS_AGREE.holds() && !voices.stream().allMatch(answer.voice()::agreesWith)) {
+                throw new Unavailable("a neighbour has started anew");
+            }
+            voices.add(answer.voice());
+        }
+    }
+
+    private void requireLatestTerm() {
+        if (!core.state().terms().known().get(self.seat()).equals(term)) {
+            throw new Unavailable("a neighbour knows of a later run of this replica");
+        }
+    }
+
+    private CompletableFuture<Void> stayShut() {
+        Duration time = isInDoubt() ? core.roster().shutAfterDoubt() : Duration.ZERO;
+        if (time.isZero() || !Safeguard.CATALOG_STAYS_SHUT.holds()) {
+            return Async.done();
+        }
+        waitingFor = () -> "it waits until every lease that it may have forgotten has run out";
+        return Async.sleep(core.loop(), time);
+    }
+}

@@ -1,0 +1,266 @@
+package dev.decant.store.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.row.Version;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tag;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Term;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Every key and value on a replica's disk. Numbers take eight bytes, the highest first. Records are {@link Tagged}.
+ *
+ * <pre>
+ * ROWS   storage 0 hash key           flags micros [claim] cell
+ *                                     flags micros [claim] tag fingerprint length    if the cell lies apart
+ *        storage 1 hash key           a cell that lies apart
+ * LOG    0 log position               the LogChunk that ends there
+ *        1 shard log position         nothing: the index by shard
+ * STATE  0                            Terms
+ *        1 log                        LogState
+ *        2 shard                      ShardRecord
+ *        3 shard log                  the position of the shard's last entry there
+ * </pre>
+ *
+ * A shard is its storage and the two ends of its hashes. A storage is the 16 bytes of its id, with the last 12 first. Those
+ * begin with the time of its order, so a fill's files land above all others and need no compaction. The other values of
+ * the byte after a storage, of the first byte elsewhere, and of the flags are free for later features.
+ */
+final class Layout {
+    static final byte[] FIRST = {};
+    static final byte[] BEYOND_STATE = {(byte) 0xff};
+
+    static final byte TERMS = 0;
+    static final byte LOG_STATE = 1;
+    static final byte SHARD_RECORD = 2;
+    static final byte LAST_LOGGED = 3;
+
+    private static final byte ROW = 0;
+    private static final byte CELL = 1;
+    private static final byte CHUNK = 0;
+    private static final byte INDEX = 1;
+
+    private static final int UNLOGGED = 1;
+    private static final int NEVER_LOGGED = 2;
+    private static final int CLAIMED = 4;
+    private static final int APART = 8;
+    private static final int DELETED_APART = 16;
+    private static final int KNOWN_FLAGS = 31;
+
+    private static final int STORAGE_BYTES = 16;
+    private static final int SHARD_BYTES = STORAGE_BYTES + 2 * Long.BYTES;
+    private static final int KEY_AT = STORAGE_BYTES + 1 + Long.BYTES;
+
+    /**
+     * @param known for each seat, the latest term that it has heard of. For its own, that may be after {@code own}
+     * @param log the one that it writes
+     */
+    record Terms(
+            @Tag(1) Term own,
+            @Tag(2) List<Term> known,
+            @Tag(3) long log) {
+        static final Terms NONE = new Terms(Term.NONE, Collections.nCopies(Group.FULL_SEATS, Term.NONE), 0);
+    }
+
+    /**
+     * @param position the vector's
+     * @param bytes of the log's chunks on this disk
+     */
+    record LogState(@Tag(1) long position, @Tag(2) long bytes) {}
+
+    record Span(byte[] from, byte[] to) {}
+
+    private Layout() {}
+
+    static byte[] rowKey(Shard shard, Key key) {
+        return key(shard, ROW, key);
+    }
+
+    static byte[] cellKey(Shard shard, Key key) {
+        return key(shard, CELL, key);
+    }
+
+    static boolean isCellKey(byte[] key) {
+        return key[STORAGE_BYTES] == CELL;
+    }
+
+    /** All that the shard has in ROWS. */
+    static List<Span> spans(Shard shard) {
+        Key from = Key.first(shard.range().from());
+        Key to = Key.first(shard.range().to());
+        return List.of(
+                new Span(rowKey(shard, from), rowKey(shard, to)), new Span(cellKey(shard, from), cellKey(shard, to)));
+    }
+
+    private static byte[] key(Shard shard, byte kind, Key key) {
+        byte[] text = key.bytes();
+        return putStorage(ByteBuffer.allocate(KEY_AT + text.length), shard.storage())
+                .put(kind)
+                .putLong(key.hash())
+                .put(text)
+                .array();
+    }
+
+    static Key keyOf(byte[] rowKey) {
+        return new Key(
+                ByteBuffer.wrap(rowKey).getLong(STORAGE_BYTES + 1),
+                new String(rowKey, KEY_AT, rowKey.length - KEY_AT, UTF_8));
+    }
+
+    static byte[] value(StoredRow stored) {
+        Row row = stored.row();
+        int flags = (row.claim() == 0 ? 0 : CLAIMED)
+                | switch (stored.logged()) {
+                    case NOW -> 0;
+                    case EARLIER -> UNLOGGED;
+                    case NEVER -> UNLOGGED | NEVER_LOGGED;
+                };
+        if (!stored.isApart()) {
+            return begin(flags, row, row.cell().length).put(row.cell()).array();
+        }
+        RowHead head = row.head();
+        return begin(flags | APART | (head.deleted() ? DELETED_APART : 0), row, 3 * Long.BYTES)
+                .putLong(head.version().tag())
+                .putLong(head.fingerprint())
+                .putLong(row.cell().length)
+                .array();
+    }
+
+    private static ByteBuffer begin(int flags, Row row, int more) {
+        ByteBuffer out =
+                ByteBuffer.allocate(restAt(flags) + more).put((byte) flags).putLong(row.micros());
+        return row.claim() == 0 ? out : out.putLong(row.claim());
+    }
+
+    private static int restAt(int flags) {
+        return 1 + ((flags & CLAIMED) == 0 ? 1 : 2) * Long.BYTES;
+    }
+
+    private static int flags(byte[] value) {
+        if ((value[0] & ~KNOWN_FLAGS) != 0) {
+            throw new Unavailable("a row was stored by a later release of Decant");
+        }
+        return value[0];
+    }
+
+    private static long micros(byte[] value) {
+        return ByteBuffer.wrap(value).getLong(1);
+    }
+
+    private static long claim(byte[] value) {
+        return (flags(value) & CLAIMED) == 0 ? 0 : ByteBuffer.wrap(value).getLong(1 + Long.BYTES);
+    }
+
+    static StoredRow.Logged logged(byte[] value) {
+        int flags = flags(value);
+        if ((flags & UNLOGGED) == 0) {
+            return StoredRow.Logged.NOW;
+        }
+        return (flags & NEVER_LOGGED) == 0 ? StoredRow.Logged.EARLIER : StoredRow.Logged.NEVER;
+    }
+
+    static boolean isApart(byte[] value) {
+        return (flags(value) & APART) != 0;
+    }
+
+    /** About the size of the whole row, wherever its cell lies. */
+    static long rowBytes(byte[] value) {
+        return isApart(value) ? lastNumber(value) : value.length;
+    }
+
+    /** Of a value whose cell does not lie apart. */
+    static Row row(Key key, byte[] value) {
+        return row(key, value, Arrays.copyOfRange(value, restAt(flags(value)), value.length));
+    }
+
+    static Row row(Key key, byte[] value, byte[] cell) {
+        return new Row(key, micros(value), cell, claim(value));
+    }
+
+    static RowHead head(Key key, byte[] value) {
+        if (!isApart(value)) {
+            return row(key, value).head();
+        }
+        ByteBuffer in = ByteBuffer.wrap(value).position(restAt(flags(value)));
+        Version version = new Version(micros(value), in.getLong());
+        return new RowHead(key, version, claim(value), in.getLong(), (flags(value) & DELETED_APART) != 0);
+    }
+
+    static byte[] chunkKey(long log, long position) {
+        return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+                .put(CHUNK)
+                .putLong(log)
+                .putLong(position)
+                .array();
+    }
+
+    static byte[] indexKey(Shard shard, long log, long position) {
+        return shardKey(INDEX, shard, 2).putLong(log).putLong(position).array();
+    }
+
+    static byte[] termsKey() {
+        return new byte[] {TERMS};
+    }
+
+    static byte[] logStateKey(long log) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(LOG_STATE).putLong(log).array();
+    }
+
+    static byte[] recordKey(Shard shard) {
+        return shardKey(SHARD_RECORD, shard, 0).array();
+    }
+
+    static byte[] lastLoggedKey(Shard shard, long log) {
+        return shardKey(LAST_LOGGED, shard, 1).putLong(log).array();
+    }
+
+    static byte[] number(long number) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+    }
+
+    /** The position in a key of LOG, the log in one of STATE, or a {@link #number}. */
+    static long lastNumber(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
+    }
+
+    /** The shard in a key of STATE. */
+    static Shard shardOf(long group, byte[] key) {
+        HexFormat hex = HexFormat.of();
+        ByteBuffer in = ByteBuffer.wrap(key).position(1 + STORAGE_BYTES);
+        return new Shard(
+                group,
+                hex.formatHex(key, 13, 17) + hex.formatHex(key, 1, 13),
+                new HashRange(in.getLong(), in.getLong()));
+    }
+
+    private static ByteBuffer shardKey(byte kind, Shard shard, int numbers) {
+        ByteBuffer out = ByteBuffer.allocate(1 + SHARD_BYTES + numbers * Long.BYTES);
+        return putStorage(out.put(kind), shard.storage())
+                .putLong(shard.range().from())
+                .putLong(shard.range().to());
+    }
+
+    /** Only such an id is read back from a key as it was written. */
+    static boolean isStorageId(String id) {
+        return id.length() == 2 * STORAGE_BYTES
+                && id.chars().allMatch(it -> (it >= '0' && it <= '9') || (it >= 'a' && it <= 'f'));
+    }
+
+    private static ByteBuffer putStorage(ByteBuffer out, String id) {
+        return out.putLong(HexFormat.fromHexDigitsToLong(id, 8, 24))
+                .putInt(HexFormat.fromHexDigits(id, 24, 32))
+                .putInt(HexFormat.fromHexDigits(id, 0, 8));
+    }
+}

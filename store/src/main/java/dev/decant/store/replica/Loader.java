@@ -1,0 +1,93 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.replica.LocalReplica.Piece;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes the rows of fills. Calls that come while a file is being built are gathered, so that small tables share the next. */
+final class Loader {
+    private record Request(List<Piece> pieces, long bytes, CompletableFuture<Void> done) {}
+
+    /** Each pace has its own, as what is urgent must not wait for a hold to end. */
+    private static final class Line {
+        final Queue<Request> waiting = new ArrayDeque<>();
+        long bytes;
+        int running;
+    }
+
+    private final Core core;
+    private final Map<Optional<WorkPriority>, Line> lines = new LinkedHashMap<>();
+    private final List<Load> building = new ArrayList<>();
+    /** When each shard that is being filled last got rows. */
+    private final Map<Shard, Long> lastLoaded = new HashMap<>();
+
+    Loader(Core core) {
+        this.core = core;
+    }
+
+    CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace) {
+        core.disk().requireOpen();
+        core.queue().requireRoom();
+        Line line = lines.computeIfAbsent(pace, it -> new Line());
+        if (line.bytes > core.limits().queuedBytes()) {
+            throw new Unavailable("too many rows of fills wait for its disk");
+        }
+        long bytes = 0;
+        for (Piece piece : pieces) {
+            Rows.requireWithin(piece.shard(), piece.rows());
+            bytes += Rows.weight(piece.rows());
+            lastLoaded.put(piece.shard(), core.nanos());
+        }
+        Request request = new Request(pieces, bytes, new CompletableFuture<>());
+        line.waiting.add(request);
+        line.bytes += bytes;
+        start(line, pace);
+        return request.done;
+    }
+
+    boolean hasLoadedWithin(Shard shard, Duration time) {
+        Long last = lastLoaded.get(shard);
+        return last != null && core.nanos() - last < time.toNanos();
+    }
+
+    void fillHasEnded(Shard shard) {
+        lastLoaded.remove(shard);
+    }
+
+    private void start(Line line, Optional<WorkPriority> pace) {
+        StoreLimits limits = core.limits();
+        while (!line.waiting.isEmpty()
+                && (line.running == 0
+                        || (line.running < limits.filesAtOnce() && line.bytes >= limits.gatheredBytes()))) {
+            List<Request> gathered = new ArrayList<>();
+            long bytes = 0;
+            while (!line.waiting.isEmpty() && bytes < limits.gatheredBytes()) {
+                bytes += line.waiting.element().bytes;
+                gathered.add(line.waiting.remove());
+            }
+            line.bytes -= bytes;
+            line.running++;
+            List<Piece> pieces =
+                    gathered.stream().flatMap(it -> it.pieces.stream()).toList();
+            CompletableFuture<Void> loaded = Async.call(() -> new Load(core, building, pieces, pace).run());
+            gathered.forEach(it -> Futures.relay(loaded, it.done));
+            loaded.whenComplete((ignored, failure) -> {
+                line.running--;
+                start(line, pace);
+            });
+        }
+    }
+}

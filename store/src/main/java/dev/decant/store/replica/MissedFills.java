@@ -1,0 +1,140 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Copies from a neighbour what fills have brought there and not here. No log tells of those rows. */
+final class MissedFills {
+    private record Copy(Shard shard, boolean isUrgent) {}
+
+    private final Core core;
+    private final Links links;
+    private final LocalReplica local;
+    private final BooleanSupplier isUrgent;
+    /** Each neighbour's digest, as of its last batch. */
+    private final Map<ReplicaId, Long> digests = new TreeMap<>();
+    /** Each neighbour's digest when this replica last lacked nothing of it. */
+    private final Map<ReplicaId, Long> settled = new TreeMap<>();
+
+    private final Set<ReplicaId> watched = new TreeSet<>();
+    private final Set<Copy> copying = new HashSet<>();
+    private final Loader loader;
+
+    /** @param isUrgent whether a neighbour is silent, so that a shard which is not filled here has no quorum */
+    MissedFills(Core core, Links links, Loader loader, LocalReplica local, BooleanSupplier isUrgent) {
+        this.core = core;
+        this.links = links;
+        this.loader = loader;
+        this.local = local;
+        this.isUrgent = isUrgent;
+    }
+
+    /** For a join. Gives whether there was anything to copy. */
+    CompletableFuture<Boolean> copyAll(Answer<?> neighbour) {
+        return lacking(neighbour)
+                .thenCompose(lacking -> copy(neighbour.from(), lacking, true).thenApply(done -> !lacking.isEmpty()));
+    }
+
+    void heard(Answer<?> neighbour, long digest) {
+        ReplicaId id = neighbour.from().id();
+        digests.put(id, digest);
+        if (differs(id) && watched.add(id)) {
+            // Half of the grace passes before the question, since most differences are gone by then.
+            Duration half = core.limits().fillGrace().dividedBy(2);
+            Async.sleep(core.loop(), half)
+                    .thenCompose(slept -> differs(id) ? mend(neighbour, half) : Async.done())
+                    .whenComplete((done, failure) -> {
+                        watched.remove(id);
+                        if (failure != null) {
+                            core.reportIfBug(failure);
+                        }
+                    });
+        }
+    }
+
+    private boolean differs(ReplicaId id) {
+        Long theirs = digests.get(id);
+        return theirs != null && theirs != core.state().fills().total() && !theirs.equals(settled.get(id));
+    }
+
+    private CompletableFuture<Void> mend(Answer<?> neighbour, Duration wait) {
+        Holder from = neighbour.from();
+        long digest = digests.getOrDefault(from.id(), 0L);
+        return lacking(neighbour).thenCompose(lacking -> {
+            if (lacking.isEmpty()) {
+                settled.put(from.id(), digest);
+                return Async.done();
+            }
+            return Async.sleep(core.loop(), wait).thenRun(() -> beginCopy(from, lacking));
+        });
+    }
+
+    /** A paced copy may wait for a hold to end, so nothing waits for it, and an urgent one may pass it. */
+    private void beginCopy(Holder from, List<ShardRecord> lacking) {
+        boolean urgent = isUrgent.getAsBoolean();
+        List<ShardRecord> due = lacking.stream()
+                .filter(it -> lacks(it)
+                        && !loader.hasLoadedWithin(it.shard(), core.limits().fillGrace()))
+                .filter(it ->
+                        !copying.contains(new Copy(it.shard(), true)) && copying.add(new Copy(it.shard(), urgent)))
+                .toList();
+        copy(from, due, urgent).whenComplete((done, failure) -> {
+            due.forEach(it -> copying.remove(new Copy(it.shard(), urgent)));
+            if (failure != null) {
+                core.reportIfBug(failure);
+            }
+        });
+    }
+
+    private CompletableFuture<Void> copy(Holder from, List<ShardRecord> records, boolean urgent) {
+        if (records.isEmpty()) {
+            return Async.done();
+        }
+        List<Shard> shards = records.stream().map(ShardRecord::shard).toList();
+        return Async.call(() -> core.context().copier().copy(local, from, shards, urgent))
+                .thenRun(() -> core.record(
+                        Event.FILL_COPIED,
+                        shards.size() + " shards from " + from.node().name()));
+    }
+
+    private CompletableFuture<List<ShardRecord>> lacking(Answer<?> neighbour) {
+        return addLacking(neighbour, Optional.empty(), new ArrayList<>());
+    }
+
+    private CompletableFuture<List<ShardRecord>> addLacking(
+            Answer<?> neighbour, Optional<Shard> from, List<ShardRecord> found) {
+        return links.callAgain(
+                        neighbour,
+                        PeerCalls.FILLS,
+                        new PeerCalls.AskFills(core.state().fills().buckets(), from))
+                .thenCompose(page -> {
+                    page.filled().stream().filter(this::lacks).forEach(found::add);
+                    return page.next().isEmpty()
+                            ? CompletableFuture.completedFuture(found)
+                            : addLacking(neighbour, page.next(), found);
+                });
+    }
+
+    private boolean lacks(ShardRecord theirs) {
+        ShardRecord mine = core.state().shard(theirs.shard());
+        return mine.state() == ShardState.UNFILLED
+                || (mine.state() == ShardState.FILLED && !mine.lineage().covers(theirs.lineage()));
+    }
+}

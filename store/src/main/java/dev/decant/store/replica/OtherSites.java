@@ -1,0 +1,111 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Voice;
+import dev.decant.store.replica.PeerCalls.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The step of a join that takes what the other sites have, since two replicas here may have forgotten the same write. In each
+ * site it covers two replicas that vote, or else all: one that does not vote may have forgotten it too.
+ */
+final class OtherSites {
+    private final Core core;
+    private final Links links;
+    private final Follower follower;
+    private final CompletableFuture<Void> covered = new CompletableFuture<>();
+    /** The sites that are not covered yet, each with its last failure. */
+    private final Map<String, String> missing = new TreeMap<>();
+
+    OtherSites(Core core, Links links, Follower follower) {
+        this.core = core;
+        this.links = links;
+        this.follower = follower;
+    }
+
+    /** It goes on trying until it is done, or the caller ends the future. */
+    CompletableFuture<Void> cover() {
+        core.roster().otherSites().forEach(site -> missing.put(site, ""));
+        watchRoster();
+        List.copyOf(missing.keySet()).forEach(site -> attempt(site, 0));
+        return covered;
+    }
+
+    String waitingFor() {
+        if (covered.isDone()) {
+            return "";
+        }
+        return "another replica of its site may have lost writes too, so it must first hear from "
+                + missing.entrySet().stream()
+                        .map(it -> it.getKey() + it.getValue())
+                        .collect(Collectors.joining(", "));
+    }
+
+    private void watchRoster() {
+        missing.keySet().retainAll(core.roster().otherSites());
+        if (missing.isEmpty() || core.roster().isToldToGoOn()) {
+            covered.complete(null);
+        } else if (!covered.isDone()) {
+            core.after(core.limits().probeEvery(), this::watchRoster);
+        }
+    }
+
+    private void attempt(String site, int failures) {
+        if (covered.isDone() || !missing.containsKey(site)) {
+            return;
+        }
+        Async.call(() -> marksOf(site))
+                .thenCompose(marks -> Async.forEach(marks, 1, this::cover))
+                .whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        core.reportIfBug(failure);
+                        missing.replace(site, " (" + Async.cause(failure).getMessage() + ")");
+                        core.after(core.restAfter(failures), () -> attempt(site, failures + 1));
+                    } else if (missing.remove(site) != null && missing.isEmpty()) {
+                        covered.complete(null);
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> cover(Answer<Position> mark) {
+        return core.state().vector().covers(mark.body().vector())
+                ? Async.done()
+                : follower.catchUp(mark.from()).thenAccept(answer -> Links.requireSameRun(mark, answer));
+    }
+
+    private CompletableFuture<List<Answer<Position>>> marksOf(String site) {
+        Group group = core.roster().group();
+        CompletableFuture<List<Answer<Position>>> enough = new CompletableFuture<>();
+        List<Answer<Position>> heard = new ArrayList<>();
+        List<Holder> holders = IntStream.range(0, group.seats())
+                .mapToObj(seat -> group.admitted(site, seat))
+                .toList();
+        CompletableFuture<List<Answer<Position>>> all = Async.map(
+                holders,
+                holder -> links.call(holder, PeerCalls.PING, Call.NOTHING).thenApply(answer -> {
+                    heard.stream()
+                            .filter(it -> areEnough(it.voice(), answer.voice()))
+                            .findFirst()
+                            .ifPresent(it -> enough.complete(List.of(it, answer)));
+                    heard.add(answer);
+                    return answer;
+                }));
+        Futures.relay(all, enough);
+        return enough;
+    }
+
+    private static boolean areEnough(Voice one, Voice other) {
+        return !Safeguard.TWO_VOTERS_OR_ALL.holds() || (one.voting() && other.voting() && one.agreesWith(other));
+    }
+}

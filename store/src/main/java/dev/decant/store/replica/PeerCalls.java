@@ -1,0 +1,135 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Call.Callee;
+import dev.decant.store.call.Call.Nothing;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.Tag;
+import dev.decant.store.format.Term;
+import dev.decant.store.port.Network.Lane;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** What one replica asks of another of its group. The other need not vote. */
+final class PeerCalls {
+    /** For the voice, and the vector as of that voice. */
+    static final Call<Nothing, Position> PING = call(20, "ping", Nothing.class, Position.class);
+
+    static final Call<Pull, Pulled> PULL = call(21, "pull", Pull.class, Pulled.class);
+    /** One batch at once, outside any stream. */
+    static final Call<Position, Batch> CATCH_UP = call(22, "catch-up", Position.class, Batch.class);
+
+    static final Call<Fetch, Fetched> FETCH = call(23, "fetch", Fetch.class, Fetched.class);
+    /** A page of the heads of all keys that the replica has ever logged in a shard. */
+    static final Call<Compare, Compared> COMPARE = call(24, "compare", Compare.class, Compared.class);
+    /** Done once the term is synced, unless the replica knows a later one. */
+    static final Call<Announce, Known> ANNOUNCE = call(25, "announce", Announce.class, Known.class);
+
+    static final Call<AskFills, Fills> FILLS = call(26, "fills", AskFills.class, Fills.class);
+
+    private PeerCalls() {}
+
+    private static <Q extends Record, A extends Record> Call<Q, A> call(
+            int code, String name, Class<Q> request, Class<A> answer) {
+        return new Call<>(code, name, Callee.REPLICA, Lane.STREAM, request, answer);
+    }
+
+    record Position(@Tag(1) LogVector vector) {}
+
+    /**
+     * Credit for one more page of a stream. The sender keeps it until it has something to send.
+     *
+     * @param stream random. The pulls of one stream share a cursor at the sender
+     * @param gather how long the sender lets entries gather, unless they fill a page
+     * @param silence after this long without a batch it sends an empty one
+     * @param bare whether to leave out all documents
+     */
+    record Pull(
+            @Tag(1) long stream,
+            @Tag(2) LogVector has,
+            @Tag(3) Duration gather,
+            @Tag(4) Duration silence,
+            @Tag(5) boolean bare) {}
+
+    /**
+     * @param number of the batch in its stream, from 0
+     * @param held how long the sender kept the pull, so that the follower can tell the round trip
+     */
+    record Pulled(
+            @Tag(1) long number,
+            @Tag(2) Batch batch,
+            @Tag(3) Duration held,
+            @Tag(4) Standing standing) {}
+
+    /**
+     * What a follower needs to choose whom to follow. No promise rests on it.
+     *
+     * @param hears the sites from which the sender has a stream that flows, its own among them
+     * @param fills the total of its {@link FillDigest}
+     */
+    record Standing(@Tag(1) List<String> hears, @Tag(2) long fills) {}
+
+    /**
+     * A replica that covers {@code since}, and has stored the changes, the seals, and all that the sender has ever logged in
+     * the trimmed shards, may adopt {@link #reaches}.
+     *
+     * @param vector the sender's
+     * @param cutAt how far the batch goes, if it is not to the end of the sender's logs
+     */
+    record Batch(
+            @Tag(1) LogVector since,
+            @Tag(2) LogVector vector,
+            @Tag(3) Optional<LogVector> cutAt,
+            @Tag(4) List<Changes> changes,
+            @Tag(5) List<Shard> seals,
+            @Tag(6) List<Trimmed> trimmed) {
+        LogVector reaches() {
+            return cutAt.orElse(vector);
+        }
+    }
+
+    /** Entries that come with their rows, and bare ones. */
+    record Changes(
+            @Tag(1) Shard shard,
+            @Tag(2) Origin origin,
+            @Tag(3) List<Row> rows,
+            @Tag(4) List<RowHead> heads) {}
+
+    record Trimmed(@Tag(1) Shard shard, @Tag(2) LogVector upTo) {}
+
+    record Fetch(@Tag(1) List<Wanted> wanted) {}
+
+    record Wanted(
+            @Tag(1) Shard shard,
+            @Tag(2) Origin origin,
+            @Tag(3) List<Key> keys) {}
+
+    /** @param answered how many of the keys it speaks of. One without a row is sealed, or the catalog has forgotten it */
+    record Fetched(
+            @Tag(1) List<Changes> changes,
+            @Tag(2) List<Shard> seals,
+            @Tag(3) int answered) {}
+
+    record Compare(@Tag(1) Shard shard, @Tag(2) Key from) {}
+
+    record Compared(
+            @Tag(1) List<RowHead> heads,
+            @Tag(2) Optional<Key> next,
+            @Tag(3) boolean sealed) {}
+
+    record Announce(@Tag(1) int seat, @Tag(2) Term term) {}
+
+    /** The latest term of each seat. Unlike a voice, it tells of a successor in the replica's own. */
+    record Known(@Tag(1) List<Term> terms) {}
+
+    /** @param buckets of the caller's {@link FillDigest}. Shards in buckets that agree are left out */
+    record AskFills(@Tag(1) List<Long> buckets, @Tag(2) Optional<Shard> from) {}
+
+    record Fills(@Tag(1) List<ShardRecord> filled, @Tag(2) Optional<Shard> next) {}
+}

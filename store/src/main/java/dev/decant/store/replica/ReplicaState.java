@@ -1,0 +1,162 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.DiskSnapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** What the disk's STATE column says, in memory. Only a {@link Commit} changes it, and only once that is synced. */
+final class ReplicaState {
+    private final long group;
+    private final Map<Shard, LogVector> lastLogged = new HashMap<>();
+    private final Map<Long, Long> logBytes = new TreeMap<>();
+    private final FillDigest fills = new FillDigest();
+    private Map<Shard, ShardRecord> records = new HashMap<>();
+    private boolean areRecordsShared;
+    private Layout.Terms terms = Layout.Terms.NONE;
+    private LogVector vector = LogVector.EMPTY;
+    private LogVector trimmed = LogVector.EMPTY;
+
+    private ReplicaState(long group) {
+        this.group = group;
+    }
+
+    /** It blocks. */
+    static ReplicaState read(long group, DiskSnapshot disk) {
+        ReplicaState state = new ReplicaState(group);
+        if (Group.isCatalog(group)) {
+            state.put(new ShardRecord(Shard.ofCatalog(group), ShardState.FILLED, "", Lineage.NONE, LogVector.EMPTY));
+        }
+        List<Disk.Entry> entries = new ArrayList<>();
+        disk.scan(
+                Disk.Column.STATE,
+                Layout.FIRST,
+                Layout.BEYOND_STATE,
+                (key, value) -> entries.add(new Disk.Entry(key, value)));
+        try {
+            entries.forEach(it -> state.take(it.key(), it.value()));
+        } catch (Unavailable e) {
+            throw new DiskFailure(DiskFailure.Kind.FOREIGN, String.valueOf(e.getMessage()), e);
+        }
+        return state;
+    }
+
+    private void take(byte[] key, byte[] value) {
+        switch (key[0]) {
+            case Layout.TERMS -> put(Tagged.decode(Layout.Terms.class, value));
+            case Layout.LOG_STATE -> put(Layout.lastNumber(key), Tagged.decode(Layout.LogState.class, value));
+            case Layout.SHARD_RECORD -> put(Tagged.decode(ShardRecord.class, value));
+            case Layout.LAST_LOGGED ->
+                putLastLogged(Layout.shardOf(group, key), Layout.lastNumber(key), Layout.lastNumber(value));
+            default -> throw new Unavailable("a later release of Decant has written to it");
+        }
+    }
+
+    long group() {
+        return group;
+    }
+
+    Layout.Terms terms() {
+        return terms;
+    }
+
+    LogVector vector() {
+        return vector;
+    }
+
+    /** The last positions that the logs on this disk have dropped. */
+    LogVector trimmed() {
+        return trimmed;
+    }
+
+    /** The logs of which this disk has entries: its present one, and those of its earlier terms. */
+    List<Long> heldLogs() {
+        return List.copyOf(logBytes.keySet());
+    }
+
+    long logBytes(long log) {
+        return logBytes.getOrDefault(log, 0L);
+    }
+
+    long logBytes() {
+        long sum = 0;
+        for (long bytes : logBytes.values()) {
+            sum += bytes;
+        }
+        return sum;
+    }
+
+    FillDigest fills() {
+        return fills;
+    }
+
+    boolean knows(Shard shard) {
+        return records.containsKey(shard);
+    }
+
+    ShardRecord shard(Shard shard) {
+        ShardRecord known = records.get(shard);
+        return known == null ? ShardRecord.unknown(shard) : known;
+    }
+
+    List<ShardRecord> shards(Predicate<ShardRecord> wanted) {
+        return records.values().stream()
+                .filter(wanted)
+                .sorted(Comparator.comparing(ShardRecord::shard))
+                .toList();
+    }
+
+    /** The records as they are now, for any thread. They are copied only if one changes later, which no plain write does. */
+    Map<Shard, ShardRecord> share() {
+        areRecordsShared = true;
+        return records;
+    }
+
+    LogVector lastLogged(Shard shard) {
+        return lastLogged.getOrDefault(shard, LogVector.EMPTY);
+    }
+
+    void put(Layout.Terms changed) {
+        terms = changed;
+    }
+
+    void put(long log, Layout.LogState changed) {
+        vector = vector.raise(LogVector.of(log, changed.position()));
+        if (changed.bytes() == 0) {
+            logBytes.remove(log);
+        } else {
+            logBytes.put(log, changed.bytes());
+        }
+    }
+
+    void put(ShardRecord changed) {
+        if (areRecordsShared) {
+            records = new HashMap<>(records);
+            areRecordsShared = false;
+        }
+        fills.replace(shard(changed.shard()), changed);
+        records.put(changed.shard(), changed);
+        trimmed = trimmed.raise(changed.trimmed());
+        if (changed.state() == ShardState.PURGED) {
+            lastLogged.remove(changed.shard());
+        }
+    }
+
+    void putLastLogged(Shard shard, long log, long position) {
+        lastLogged.merge(shard, LogVector.of(log, position), LogVector::raise);
+    }
+}

@@ -1,0 +1,50 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskSnapshot;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/** The rows of a disk's snapshot. Every call blocks. */
+final class RowView {
+    private final Function<String, RuntimeException> damaged;
+    private final DiskSnapshot snapshot;
+
+    /** @param damaged makes what is thrown if the snapshot lacks something that it must have */
+    RowView(DiskSnapshot snapshot, Function<String, RuntimeException> damaged) {
+        this.damaged = damaged;
+        this.snapshot = snapshot;
+    }
+
+    Optional<StoredRow> get(Shard shard, Key key) {
+        return snapshot.get(Disk.Column.ROWS, Layout.rowKey(shard, key))
+                .map(value -> new StoredRow(row(shard, key, value), Layout.logged(value), Layout.isApart(value)));
+    }
+
+    /** Shows each key of the shard with its value, from that key up to, and without, the hash {@code to}. */
+    void scan(Shard shard, Key from, long to, BiPredicate<Key, byte[]> visitor) {
+        HashRange range = shard.range();
+        snapshot.scan(
+                Disk.Column.ROWS,
+                Layout.rowKey(shard, from.hash() < range.from() ? Key.first(range.from()) : from),
+                Layout.rowKey(shard, Key.first(Math.max(0, Math.min(to, range.to())))),
+                (key, value) -> visitor.test(Layout.keyOf(key), value));
+    }
+
+    Row row(Shard shard, Key key, byte[] value) {
+        if (!Layout.isApart(value)) {
+            return Layout.row(key, value);
+        }
+        byte[] cell = require(Disk.Column.ROWS, Layout.cellKey(shard, key), "a large document");
+        return Layout.row(key, value, cell);
+    }
+
+    byte[] require(Disk.Column column, byte[] key, String what) {
+        return snapshot.get(column, key).orElseThrow(() -> damaged.apply(what + " is missing"));
+    }
+}

@@ -1,0 +1,195 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.format.Voice;
+import dev.decant.store.replica.PendingRows.Place;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One opening of a replica's disk. It wires the parts together, and is what the rest of the node sees of them. */
+final class Run implements LocalReplica {
+    private final Core core;
+    private final Handlers handlers = new Handlers();
+    private final Coverage coverage;
+    private final Loader loader;
+    private final Links links;
+    private final Follower follower;
+    private final MissedFills fills;
+    private final Subscriptions subscriptions;
+    private final StreamSender sender;
+    private final LogTrimmer trimmer;
+    private final Vote vote;
+
+    Run(Core core) {
+        this.core = core;
+        coverage = new Coverage(core);
+        loader = new Loader(core);
+        links = new Links(core);
+        follower = new Follower(core, links, coverage);
+        subscriptions = new Subscriptions(core, links, follower, this::heardNeighbour);
+        fills = new MissedFills(core, links, loader, this, () -> !subscriptions.hearsAllNeighbours());
+        sender = new StreamSender(
+                core,
+                () -> new PeerCalls.Standing(
+                        subscriptions.hears(), core.state().fills().total()));
+        trimmer = new LogTrimmer(core);
+        vote = new Vote(core, () -> new Join(core, links, follower, fills, this::voice));
+
+        new ClientCalls(core).serve(handlers, coverage);
+        new PeerAnswers(core).serve(handlers);
+        sender.serve(handlers);
+        vote.serve(handlers);
+        core.queue().afterEachSync(commit -> {
+            coverage.vectorHasGrown();
+            sender.synced(commit);
+            trimmer.logHasGrown();
+        });
+    }
+
+    /** It must answer no call before this is done. */
+    CompletableFuture<Void> open() {
+        return vote.open();
+    }
+
+    void start() {
+        trimmer.start();
+        // Streams beside the first attempt would only fetch the same rows twice more.
+        vote.joinIfNeeded().thenRun(() -> subscriptions.start(() -> sender.wake(true)));
+    }
+
+    /** Fails all who wait, once the disk has closed. */
+    void ended() {
+        core.queue().failAll();
+        coverage.close();
+        sender.close();
+    }
+
+    String waitingFor() {
+        return vote.waitingFor();
+    }
+
+    private void heardNeighbour(Answer<PeerCalls.Pulled> answer) {
+        vote.heard(answer.voice());
+        if (vote.isVoting()) {
+            fills.heard(answer, answer.body().standing().fills());
+        }
+    }
+
+    @Override
+    public Holder self() {
+        return core.self();
+    }
+
+    @Override
+    public Handlers handlers() {
+        return handlers;
+    }
+
+    @Override
+    public boolean isOpen() {
+        return core.isOpen();
+    }
+
+    @Override
+    public Voice voice() {
+        return vote.voice();
+    }
+
+    @Override
+    public LogVector vector() {
+        return core.state().vector();
+    }
+
+    @Override
+    public ShardRecord shard(Shard shard) {
+        return core.state().shard(shard);
+    }
+
+    @Override
+    public List<ShardRecord> shards() {
+        return core.state().shards(it -> it.state() != ShardState.PURGED);
+    }
+
+    @Override
+    public LogVector lastLogged(Shard shard) {
+        return core.state().lastLogged(shard);
+    }
+
+    @Override
+    public long sizeOf(Shard shard) {
+        return Layout.spans(shard).stream().mapToLong(core.disk()::sizeOf).sum();
+    }
+
+    @Override
+    public CompletableFuture<Void> cover(LogVector wanted, Duration patience) {
+        return Async.call(() -> coverage.await(wanted, patience));
+    }
+
+    @Override
+    public CompletableFuture<Void> follow(Holder other) {
+        return follower.catchUp(other).thenAccept(answer -> {});
+    }
+
+    @Override
+    public CompletableFuture<ReplicaSnapshot> snapshot() {
+        return core.snapshot().thenApply(snapshot -> snapshot);
+    }
+
+    @Override
+    public CompletableFuture<Void> write(Shard shard, List<Row> rows, boolean original) {
+        return core.queue().submit(WriteQueue.Kind.FILL, Rows.places(shard, rows), Rows.weight(rows), commit -> {
+            Rows.requireWithin(shard, rows);
+            commit.requireUnsealed(shard);
+            rows.forEach(row -> commit.write(shard, row, original ? Origin.ORIGINAL : Origin.REPEATED));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace) {
+        return Async.call(() -> loader.load(pieces, pace));
+    }
+
+    @Override
+    public CompletableFuture<Void> markFilled(Shard shard, String table, Lineage lineage) {
+        loader.fillHasEnded(shard);
+        return core.queue().submit(commit -> commit.markFilled(shard, table, lineage));
+    }
+
+    @Override
+    public CompletableFuture<Void> seal(Shard shard) {
+        return core.queue().submit(commit -> commit.seal(shard));
+    }
+
+    @Override
+    public CompletableFuture<Void> purge(Shard shard) {
+        loader.fillHasEnded(shard);
+        return core.queue()
+                .submit(commit -> commit.purge(shard))
+                .thenRun(() -> Layout.spans(shard).forEach(core.disk()::reclaim));
+    }
+
+    @Override
+    public CompletableFuture<Void> forget(Shard shard, List<RowHead> rows) {
+        List<Place> places = rows.stream().map(it -> new Place(shard, it.key())).toList();
+        return core.queue()
+                .submit(WriteQueue.Kind.FILL, places, 0, commit -> rows.forEach(it -> commit.forget(shard, it)));
+    }
+
+    @Override
+    public CompletableFuture<Void> drain() {
+        return core.queue().drain();
+    }
+}

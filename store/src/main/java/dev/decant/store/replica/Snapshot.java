@@ -1,0 +1,125 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskSnapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** A disk's snapshot that was taken between two syncs, with the state as it was then. */
+final class Snapshot implements ReplicaSnapshot {
+
+    private final DiskSnapshot snapshot;
+    private final RowView rows;
+    private final LogVector vector;
+    private final LogVector trimmed;
+    private final List<Long> heldLogs;
+    private final Map<Shard, ShardRecord> records;
+
+    Snapshot(DiskSnapshot snapshot, ReplicaState state, Function<String, RuntimeException> damaged) {
+        this.snapshot = snapshot;
+        rows = new RowView(snapshot, damaged);
+        vector = state.vector();
+        trimmed = state.trimmed();
+        heldLogs = state.heldLogs();
+        records = state.share();
+    }
+
+    RowView rows() {
+        return rows;
+    }
+
+    LogVector trimmed() {
+        return trimmed;
+    }
+
+    List<Long> heldLogs() {
+        return heldLogs;
+    }
+
+    /** The shards that had entries beyond the vector which the log has dropped. */
+    List<ShardRecord> trimmedBeyond(LogVector since) {
+        return since.covers(trimmed)
+                ? List.of()
+                : records.values().stream()
+                        .filter(it -> !since.covers(it.trimmed()))
+                        .sorted(Comparator.comparing(ShardRecord::shard))
+                        .toList();
+    }
+
+    /** Shows each chunk that ends beyond the position, with the position of its last entry. */
+    void chunks(long log, long beyond, BiPredicate<Long, LogChunk> visitor) {
+        snapshot.scan(
+                Disk.Column.LOG,
+                Layout.chunkKey(log, Math.max(beyond, trimmed.at(log)) + 1),
+                Layout.chunkKey(log, vector.at(log) + 1),
+                (key, value) -> visitor.test(Layout.lastNumber(key), Tagged.decode(LogChunk.class, value)));
+    }
+
+    @Override
+    public LogVector vector() {
+        return vector;
+    }
+
+    @Override
+    public ShardRecord shard(Shard shard) {
+        return records.getOrDefault(shard, ShardRecord.unknown(shard));
+    }
+
+    @Override
+    public Optional<Row> get(Shard shard, Key key) {
+        return rows.get(shard, key).map(StoredRow::row);
+    }
+
+    @Override
+    public void scan(Shard shard, Key from, long to, Predicate<Row> visitor) {
+        rows.scan(shard, from, to, (key, value) -> visitor.test(rows.row(shard, key, value)));
+    }
+
+    @Override
+    public Optional<LoggedKeys> loggedBeyond(Shard shard, LogVector since, int limit) {
+        if (!since.covers(shard(shard).trimmed())) {
+            return Optional.empty();
+        }
+        List<Key> keys = new ArrayList<>();
+        LogVector reached = since;
+        int most = Math.max(1, limit);
+        for (long log : heldLogs) {
+            if (keys.size() < most) {
+                reached = reached.raise(LogVector.of(log, addKeys(shard, log, since.at(log), most, keys)));
+            }
+        }
+        return Optional.of(new LoggedKeys(
+                List.copyOf(new TreeSet<>(keys)), keys.size() < most ? Optional.empty() : Optional.of(reached)));
+    }
+
+    /** Gives the position that it has reached. */
+    private long addKeys(Shard shard, long log, long beyond, int most, List<Key> keys) {
+        long[] reached = {beyond};
+        byte[] from = Layout.indexKey(shard, log, Math.max(beyond, trimmed.at(log)) + 1);
+        snapshot.scan(Disk.Column.LOG, from, Layout.indexKey(shard, log, vector.at(log) + 1), (key, nothing) -> {
+            reached[0] = Layout.lastNumber(key);
+            byte[] chunk = rows.require(Disk.Column.LOG, Layout.chunkKey(log, reached[0]), "an entry of its log");
+            Tagged.decode(LogChunk.class, chunk).beyond(beyond, reached[0]).forEach(it -> keys.add(it.key()));
+            return keys.size() < most;
+        });
+        return reached[0];
+    }
+
+    @Override
+    public void close() {
+        snapshot.close();
+    }
+}

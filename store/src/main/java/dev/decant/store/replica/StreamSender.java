@@ -1,0 +1,178 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.replica.PeerCalls.Batch;
+import dev.decant.store.replica.PeerCalls.Pull;
+import dev.decant.store.replica.PeerCalls.Pulled;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The sending ends of the streams that follow this replica. Each pull is credit for one page, and a stream's cursor moves on
+ * as soon as a batch is sent, so a stream waits for no answer while it has credit.
+ */
+final class StreamSender {
+    /** Several times a group's replicas. A stream that is pushed out only begins anew. */
+    private static final int MOST_STREAMS = 64;
+
+    private record Credit(long since, CompletableFuture<Pulled> answer) {}
+
+    private final Core core;
+    private final Supplier<PeerCalls.Standing> standing;
+    private final Map<Long, Cursor> cursors = new LinkedHashMap<>(16, 0.75f, true);
+
+    StreamSender(Core core, Supplier<PeerCalls.Standing> standing) {
+        this.core = core;
+        this.standing = standing;
+    }
+
+    void serve(Handlers handlers) {
+        handlers.on(PeerCalls.PULL, this::pull);
+        handlers.on(PeerCalls.CATCH_UP, (site, has) -> read(has.vector(), site, false));
+    }
+
+    private CompletableFuture<Pulled> pull(String site, Pull pull) {
+        core.disk().requireOpen();
+        Cursor cursor = cursors.computeIfAbsent(pull.stream(), it -> new Cursor(site, pull));
+        if (cursors.size() > MOST_STREAMS) {
+            cursors.values().iterator().next().end(new Unavailable("too many streams follow it"));
+        }
+        return cursor.grant(pull);
+    }
+
+    /** Rows from another site go on to the neighbours at once, or reads here would meet two versions, and write back. */
+    void synced(Commit commit) {
+        wake(commit.hasRowsFromAfar());
+    }
+
+    void wake(boolean hurryNeighbours) {
+        List<Cursor> withCredit = cursors.values().stream()
+                .filter(it -> !it.credits.isEmpty() || hurryNeighbours)
+                .toList();
+        for (Cursor cursor : withCredit) {
+            cursor.isDue |= hurryNeighbours && !core.isFar(cursor.site);
+            cursor.advance();
+        }
+    }
+
+    void close() {
+        List.copyOf(cursors.values()).forEach(it -> it.end(GuardedDisk.closed()));
+    }
+
+    private CompletableFuture<Batch> read(LogVector since, String site, boolean bare) {
+        ReplicaState state = core.state();
+        LogVector vector = state.vector();
+        if (since.covers(state.trimmed())
+                && state.heldLogs().stream().allMatch(log -> since.at(log) >= vector.at(log))) {
+            // A follower that lacks nothing is told nothing, so that a stream at rest costs a few bytes.
+            boolean isNews = !since.covers(vector);
+            return CompletableFuture.completedFuture(new Batch(
+                    isNews ? since : LogVector.EMPTY,
+                    isNews ? vector : LogVector.EMPTY,
+                    Optional.empty(),
+                    List.of(),
+                    List.of(),
+                    List.of()));
+        }
+        Optional<Origin> withRows =
+                bare ? Optional.empty() : Optional.of(core.isFar(site) ? Origin.ORIGINAL : Origin.AFAR);
+        int pageBytes = core.limits().pageBytes();
+        return core.read(snapshot -> new BatchReader(snapshot, since, withRows, pageBytes).read());
+    }
+
+    private final class Cursor {
+        final String site;
+        final Queue<Credit> credits = new ArrayDeque<>();
+        Pull latest;
+        LogVector sent = LogVector.EMPTY;
+        long batches;
+        long sentAt;
+        boolean isDue = true;
+        boolean isReading;
+        boolean isGathering;
+        boolean isSilenceTimed;
+
+        Cursor(String site, Pull first) {
+            this.site = site;
+            this.latest = first;
+        }
+
+        CompletableFuture<Pulled> grant(Pull pull) {
+            if (credits.size() > core.limits().streamPages()) {
+                throw new Unavailable("a stream has too much credit");
+            }
+            latest = pull;
+            sent = sent.raise(pull.has());
+            Credit credit = new Credit(core.nanos(), new CompletableFuture<>());
+            credits.add(credit);
+            advance();
+            return credit.answer;
+        }
+
+        void advance() {
+            if (isReading || credits.isEmpty()) {
+                return;
+            }
+            Duration silenceLeft = latest.silence().minusNanos(core.nanos() - sentAt);
+            if (isDue || silenceLeft.compareTo(Duration.ZERO) <= 0) {
+                send();
+                return;
+            }
+            if (!isGathering && hasNews()) {
+                isGathering = true;
+                core.after(latest.gather(), () -> {
+                    isGathering = false;
+                    isDue |= !isReading && hasNews();
+                    advance();
+                });
+            }
+            if (!isSilenceTimed) {
+                isSilenceTimed = true;
+                core.after(silenceLeft, () -> {
+                    isSilenceTimed = false;
+                    advance();
+                });
+            }
+        }
+
+        boolean hasNews() {
+            return !sent.covers(core.state().vector());
+        }
+
+        void send() {
+            isDue = false;
+            isReading = true;
+            read(sent, site, latest.bare()).whenComplete((batch, failure) -> {
+                isReading = false;
+                if (failure != null) {
+                    end(Async.cause(failure));
+                } else if (!credits.isEmpty()) {
+                    sent = sent.raise(batch.reaches());
+                    sentAt = core.nanos();
+                    isDue |= batch.cutAt().isPresent();
+                    Credit credit = credits.remove();
+                    credit.answer.complete(
+                            new Pulled(batches++, batch, Duration.ofNanos(sentAt - credit.since), standing.get()));
+                    advance();
+                }
+            });
+        }
+
+        void end(Throwable why) {
+            cursors.remove(latest.stream(), this);
+            while (!credits.isEmpty()) {
+                credits.remove().answer.completeExceptionally(why);
+            }
+        }
+    }
+}

@@ -1,0 +1,269 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.replica.PeerCalls.Pulled;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one neighbour, or any one replica of another site, through as many streams as it takes. */
+final class Subscription {
+    /** What a subscription needs of the one who decides whom to follow. */
+    interface Owner {
+        /** Whether documents from that site are likely to come by another replica's stream. */
+        boolean isBare(String site);
+
+        void heard(Answer<Pulled> answer);
+
+        /** A subscription has begun or ceased to flow, or its sender hears other sites than before. */
+        void changed();
+    }
+
+    private static final int LEAST_PAGES = 3;
+
+    private final Core core;
+    private final Links links;
+    private final Follower follower;
+    private final Owner owner;
+    private final String site;
+    private final Supplier<List<Holder>> sources;
+    private @Nullable Flow flow;
+    private Optional<List<String>> senderHears = Optional.empty();
+    private boolean flows = true;
+    private boolean isStopped;
+    private int turn;
+    private int failures;
+    private long roundTripNanos;
+
+    Subscription(Core core, Links links, Follower follower, Owner owner, String site, Supplier<List<Holder>> sources) {
+        this.core = core;
+        this.links = links;
+        this.follower = follower;
+        this.owner = owner;
+        this.site = site;
+        this.sources = sources;
+        this.turn = core.self().seat();
+    }
+
+    /** True until it has failed or fallen silent, and again once a batch comes. */
+    boolean flows() {
+        return flows;
+    }
+
+    /** A sender is given the benefit of the doubt until its first batch. */
+    boolean senderHears(String other) {
+        return flows && senderHears.map(it -> it.contains(other)).orElse(true);
+    }
+
+    void start() {
+        if (isStopped) {
+            return;
+        }
+        List<Holder> all = sources.get();
+        if (all.isEmpty() || (core.isFar(site) && !core.roster().hears(site))) {
+            retry();
+        } else {
+            Flow next = new Flow(all.get(Math.floorMod(turn, all.size())));
+            flow = next;
+            next.grantCredit();
+            next.watch();
+        }
+    }
+
+    void stop() {
+        isStopped = true;
+        flow = null;
+    }
+
+    private void retry() {
+        core.after(core.restAfter(failures++), this::start);
+        setFlows(false);
+    }
+
+    private void setFlows(boolean now) {
+        if (flows != now) {
+            flows = now;
+            owner.changed();
+        }
+    }
+
+    /** Every step of a move waits for the shared catalog's rows, so those hardly gather. */
+    private Duration leastGather() {
+        StoreLimits limits = core.limits();
+        if (core.state().group() == Group.CATALOG) {
+            return limits.catalogBatchEvery();
+        }
+        return core.isFar(site) ? limits.farBatchEvery() : limits.nearBatchEvery();
+    }
+
+    /** Enough credit for the sender never to wait, if the bound allows. */
+    private int pages() {
+        long wanted = LEAST_PAGES
+                + (core.isFar(site) ? roundTripNanos / Math.max(1, leastGather().toNanos()) : 0);
+        return (int) Math.min(core.limits().streamPages(), wanted);
+    }
+
+    /** Over a long round trip the sender spreads its credit, or it would spend it all at once and then be mute. */
+    private Duration spread(Duration least) {
+        return core.isFar(site)
+                ? Duration.ofNanos(Math.max(least.toNanos(), roundTripNanos / Math.max(1, pages() - 1)))
+                : least;
+    }
+
+    /** One stream: a cursor in one run of one sender. */
+    private final class Flow {
+        final long id = core.loop().random().nextLong();
+        final Holder source;
+        final Map<Long, Answer<Pulled>> early = new HashMap<>();
+        CompletableFuture<Void> adopted = Async.done();
+        long expected;
+        int credit;
+        long heardAt = core.nanos();
+        long usefulAt = core.nanos();
+        Duration silence = core.limits().streamSilence();
+        /** Pulls without an answer. While there is none, it is not the sender who is slow. */
+        int unanswered;
+
+        long doubted = -1;
+
+        Flow(Holder source) {
+            this.source = source;
+        }
+
+        boolean isOver() {
+            return !equals(flow) || !core.isOpen();
+        }
+
+        void grantCredit() {
+            while (!isOver() && credit < pages()) {
+                credit++;
+                long sentAt = core.nanos();
+                if (unanswered++ == 0) {
+                    heardAt = sentAt;
+                }
+                silence = spread(core.limits().streamSilence());
+                PeerCalls.Pull pull = new PeerCalls.Pull(
+                        id, core.state().vector(), spread(leastGather()), silence, owner.isBare(site));
+                pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail);
+            }
+        }
+
+        CompletableFuture<Answer<Pulled>> pull(PeerCalls.Pull pull) {
+            return core.isFar(site)
+                    ? links.patiently(source, PeerCalls.PULL, pull, this::isOver)
+                    : core.peers()
+                            .call(
+                                    source,
+                                    PeerCalls.PULL,
+                                    pull,
+                                    silence.multipliedBy(LEAST_PAGES)
+                                            .plus(core.limits().callTimeout()));
+        }
+
+        void arrived(Answer<Pulled> answer, long sentAt) {
+            unanswered--;
+            if (isOver()) {
+                return;
+            }
+            roundTripNanos =
+                    Math.max(0, core.nanos() - sentAt - answer.body().held().toNanos());
+            if (answer.body().number() < expected || early.put(answer.body().number(), answer) != null) {
+                throw new Unavailable(source + " has forgotten the stream");
+            }
+            for (Answer<Pulled> next = early.remove(expected);
+                    next != null && !isOver();
+                    next = early.remove(expected)) {
+                expected++;
+                take(next);
+            }
+        }
+
+        void take(Answer<Pulled> answer) {
+            heardAt = core.nanos();
+            Duration grace = core.limits().fetchAfter().plus(core.isFar(site) ? leastGather() : Duration.ZERO);
+            adopted = follower.apply(answer, answer.body().batch(), adopted, grace);
+            adopted.thenRun(() -> applied(answer)).exceptionally(this::fail);
+            owner.heard(answer);
+            Optional<List<String>> before = senderHears;
+            senderHears = Optional.of(answer.body().standing().hears());
+            if (!before.equals(senderHears)) {
+                owner.changed();
+            }
+        }
+
+        void applied(Answer<Pulled> answer) {
+            if (isOver()) {
+                return;
+            }
+            credit--;
+            failures = 0;
+            setFlows(true);
+            // A sender that hears none of its neighbours may lack what they acknowledge, however well its own stream
+            // flows.
+            if (!core.isFar(site)
+                    || answer.body().number() == 0
+                    || answer.body().standing().hears().contains(site)) {
+                usefulAt = core.nanos();
+            }
+            if (core.nanos() - usefulAt > silence.toNanos() && !sources.get().equals(List.of(source))) {
+                turn++;
+                start();
+            } else {
+                grantCredit();
+            }
+        }
+
+        void watch() {
+            if (isOver()) {
+                return;
+            }
+            Duration allowed = silence.plus(core.limits().probeEvery());
+            Duration left = allowed.minusNanos(core.nanos() - heardAt);
+            if (left.compareTo(Duration.ZERO) <= 0) {
+                left = allowed;
+                if (unanswered > 0 && doubted != expected) {
+                    doubt();
+                }
+            }
+            core.after(left, this::watch);
+        }
+
+        void doubt() {
+            long awaited = expected;
+            doubted = awaited;
+            BooleanSupplier isSilent = () -> !isOver() && expected == awaited;
+            Consumer<Holder> beginAnew = with -> {
+                core.record(Event.STREAM_BEGUN_ANEW, source.node().name() + " fell silent");
+                turn = Math.max(0, sources.get().indexOf(with));
+                roundTripNanos = 0;
+                start();
+            };
+            setFlows(false);
+            links.ifOvertaken(source, isSilent, beginAnew);
+        }
+
+        @Nullable
+        Void fail(Throwable failure) {
+            core.reportIfBug(failure);
+            if (!isOver()) {
+                flow = null;
+                turn++;
+                retry();
+            }
+            return null;
+        }
+    }
+}

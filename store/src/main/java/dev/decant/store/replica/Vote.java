@@ -1,0 +1,171 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Tag;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Term;
+import dev.decant.store.format.Voice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Whether a replica votes, and in which term. One that cannot prove that it has forgotten nothing joins until it may. */
+final class Vote {
+    /** What the disk keeps in the machine's memory, beside its count of syncs. */
+    record Note(@Tag(1) Term term, @Tag(2) boolean voting) {}
+
+    private final Core core;
+    private final long run;
+    private final Supplier<Join> joins;
+    private Term joinedIn = Term.NONE;
+    private @Nullable Join join;
+    private String lastFailure = "";
+    private int failures;
+    private long attempts;
+
+    Vote(Core core, Supplier<Join> joins) {
+        this.core = core;
+        this.joins = joins;
+        this.run = core.loop().random().nextLong();
+    }
+
+    /** Done once the replica has a term in which it may answer. */
+    CompletableFuture<Void> open() {
+        Layout.Terms terms = core.state().terms();
+        byte[] voted = Tagged.encode(new Note(terms.own(), true));
+        boolean isProven =
+                core.disk().proof().filter(it -> Arrays.equals(it, voted)).isPresent();
+        if (!terms.own().equals(Term.NONE) && (isProven || !Safeguard.VOTE_NEEDS_PROOF.holds())) {
+            vote(terms.own());
+            return Async.done();
+        }
+        // A disk that was put back would otherwise give the positions of entries that it has lost to other rows.
+        boolean keepsLog = terms.log() != 0 && !Safeguard.NEW_LOG_AT_JOIN.holds();
+        return takeTerm(keepsLog ? terms.log() : core.loop().random().nextLong(1, Long.MAX_VALUE));
+    }
+
+    private CompletableFuture<Void> takeTerm(long log) {
+        core.disk().vouch(Tagged.encode(new Note(Term.NONE, false)));
+        long tie = core.loop().random().nextLong(Long.MAX_VALUE);
+        return core.queue().submit(commit -> commit.takeTerm(core.self().id(), tie, log));
+    }
+
+    private void vote(Term term) {
+        core.disk().vouch(Tagged.encode(new Note(term, true)));
+        joinedIn = term;
+    }
+
+    void serve(Handlers handlers) {
+        handlers.on(PeerCalls.ANNOUNCE, (site, announce) -> {
+            if (core.isFar(site) || announce.seat() < 0 || announce.seat() >= Group.FULL_SEATS) {
+                throw new Unavailable("only a neighbour can join it");
+            }
+            boolean isNews =
+                    announce.term().isAfter(core.state().terms().known().get(announce.seat()));
+            return core.queue()
+                    .submit(commit -> commit.learn(announce.seat(), announce.term()))
+                    .thenApply(synced -> {
+                        if (isNews) {
+                            // That neighbour may be the one for which this replica's own join has been waiting.
+                            failures = 0;
+                            joinIfNeeded();
+                        }
+                        return new PeerCalls.Known(core.state().terms().known());
+                    });
+        });
+    }
+
+    private Term latestOfOwnSeat() {
+        return core.state().terms().known().get(core.self().seat());
+    }
+
+    boolean isVoting() {
+        return core.isOpen() && joinedIn.equals(latestOfOwnSeat());
+    }
+
+    private boolean hasSuccessor() {
+        return latestOfOwnSeat().rank() > core.self().id().rank()
+                || core.roster().group().isSuperseded(core.self().id());
+    }
+
+    Voice voice() {
+        Layout.Terms terms = core.state().terms();
+        List<Term> told = terms.known();
+        if (!terms.own().equals(latestOfOwnSeat())) {
+            told = new ArrayList<>(told);
+            told.set(core.self().seat(), terms.own());
+        }
+        return new Voice(core.self().seat(), told, isVoting(), run, core.loop().wallMicros());
+    }
+
+    String waitingFor() {
+        if (isVoting()) {
+            return "";
+        }
+        if (hasSuccessor()) {
+            return "another node has taken its place";
+        }
+        String reason = join == null || join.waitingFor().isEmpty() ? lastFailure : join.waitingFor();
+        return reason.isEmpty() ? "catching up" : "catching up: " + reason;
+    }
+
+    /** An announcement of an earlier run may reach a neighbour late. It then makes no quorum with this run, until that goes above it. */
+    void heard(Voice neighbour) {
+        int seat = core.self().seat();
+        Term known = neighbour.terms().get(seat);
+        if (neighbour.seat() != seat && known.isAfter(latestOfOwnSeat())) {
+            core.queue().submit(commit -> commit.learn(seat, known)).thenRun(this::joinIfNeeded);
+        }
+    }
+
+    /** Done once this attempt has ended, however. Others follow until the replica votes. */
+    CompletableFuture<Void> joinIfNeeded() {
+        if (isVoting() || join != null || !core.isOpen() || hasSuccessor()) {
+            return Async.done();
+        }
+        Join attempt = joins.get();
+        join = attempt;
+        long number = ++attempts;
+        return Async.call(this::goAboveRefusal)
+                .thenCompose(ready -> attempt.run())
+                .thenAccept(this::vote)
+                .handle((voted, failure) -> {
+                    join = null;
+                    if (failure == null) {
+                        failures = 0;
+                        lastFailure = "";
+                        core.record(Event.REPLICA_JOINED, "");
+                    } else {
+                        core.reportIfBug(failure);
+                        lastFailure = String.valueOf(Async.cause(failure).getMessage());
+                        core.context().quorums().groups().doubt(core.state().group());
+                    }
+                    if (!isVoting()) {
+                        core.after(core.restAfter(failures++), () -> {
+                            if (attempts == number) {
+                                joinIfNeeded();
+                            }
+                        });
+                    }
+                    return null;
+                });
+    }
+
+    /** Otherwise the term is kept, or neighbours that join together would overtake each other for ever. */
+    private CompletableFuture<Void> goAboveRefusal() {
+        Layout.Terms terms = core.state().terms();
+        if (!latestOfOwnSeat().isAfter(terms.own()) || !Safeguard.TERM_GOES_ABOVE.holds()) {
+            return Async.done();
+        }
+        core.record(Event.TERM_RAISED, "");
+        return takeTerm(terms.log());
+    }
+}

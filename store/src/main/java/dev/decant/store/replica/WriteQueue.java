@@ -1,0 +1,246 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.port.DiskBatch;
+import dev.decant.store.replica.PendingRows.Place;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one way to a replica's disk. One sync is under way at a time, and the next takes all that has become ready meanwhile.
+ * A change that waits for its old rows holds up no other, so changes may overtake each other: a caller that needs an order
+ * waits for the first.
+ */
+final class WriteQueue {
+    /** Each has its own bound, and its own share of every sync, so that a fill's bytes never queue before a client's. */
+    enum Kind {
+        CLIENT,
+        STREAM,
+        FILL,
+        /** Small, and awaited by nobody. It waits a little for a sync that is made anyway. */
+        PASSENGER
+    }
+
+    private static final class Change {
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+        final Lane lane;
+        final List<Place> places;
+        final long bytes;
+        final Consumer<Commit> action;
+
+        @Nullable
+        Throwable refusal;
+
+        Change(Lane lane, List<Place> places, long bytes, Consumer<Commit> action) {
+            this.lane = lane;
+            this.places = places;
+            this.bytes = bytes;
+            this.action = action;
+        }
+    }
+
+    private static final class Lane {
+        final Queue<Change> ready = new ArrayDeque<>();
+        long bytes;
+    }
+
+    private final ReplicaContext context;
+    private final GuardedDisk disk;
+    private final ReplicaState state;
+    private final PendingRows pending;
+    private final Map<Kind, Lane> lanes = new EnumMap<>(Kind.class);
+    private final Map<Long, CompletableFuture<?>> unfinished = new LinkedHashMap<>();
+    private final Queue<Supplier<CompletableFuture<?>>> betweenSyncs = new ArrayDeque<>();
+    private final List<Consumer<Commit>> listeners = new ArrayList<>();
+    private long tracked;
+    private boolean isBusy;
+    private boolean isPumping;
+    private boolean isPassengerTimed;
+    private boolean arePassengersDue;
+    /** How many of {@link #betweenSyncs} go before the next sync. Later ones wait for it, or they could starve clients. */
+    private int turnsOwed;
+
+    WriteQueue(ReplicaContext context, GuardedDisk disk, ReplicaState state, PendingRows pending) {
+        this.context = context;
+        this.disk = disk;
+        this.state = state;
+        this.pending = pending;
+    }
+
+    void afterEachSync(Consumer<Commit> listener) {
+        listeners.add(listener);
+    }
+
+    /** A change without rows. A disk that is nearly full still takes it: that is how a purge makes room. */
+    CompletableFuture<Void> submit(Consumer<Commit> action) {
+        return submit(Kind.CLIENT, List.of(), 0, action);
+    }
+
+    /**
+     * @param places every key that the action merges
+     * @param bytes of the rows that it may add
+     * @param action refuses by throwing, before it has changed anything
+     */
+    CompletableFuture<Void> submit(Kind kind, List<Place> places, long bytes, Consumer<Commit> action) {
+        return Async.call(() -> {
+            Lane lane = lane(kind);
+            disk.requireOpen();
+            if (bytes > 0) {
+                requireRoom();
+                if (lane.bytes > context.limits().queuedBytes()) {
+                    throw new Unavailable("too many writes wait for its disk");
+                }
+            }
+            Change change = new Change(lane, places, bytes, action);
+            lane.bytes += bytes;
+            track(change.done);
+            pending.acquire(places).whenComplete((read, failure) -> {
+                if (failure == null) {
+                    lane.ready.add(change);
+                    pump();
+                } else {
+                    end(change, Async.cause(failure));
+                }
+            });
+            return change.done;
+        });
+    }
+
+    private void track(CompletableFuture<?> done) {
+        long number = tracked++;
+        unfinished.put(number, done);
+        done.whenComplete((result, failure) -> unfinished.remove(number));
+    }
+
+    private Lane lane(Kind kind) {
+        return lanes.computeIfAbsent(kind, it -> new Lane());
+    }
+
+    /** Rows are refused before the disk is quite full, since a write that fails closes it, for reads too. */
+    void requireRoom() {
+        if (context.ports().disks().space().freeBytes() < context.limits().leastFreeBytes()) {
+            throw new Unavailable("its disk is full");
+        }
+    }
+
+    /** Runs the work while no sync is under way, so that the disk and the state agree. */
+    <T> CompletableFuture<T> betweenSyncs(Supplier<CompletableFuture<T>> work) {
+        if (!disk.isOpen()) {
+            return CompletableFuture.failedFuture(GuardedDisk.closed());
+        }
+        CompletableFuture<T> done = new CompletableFuture<>();
+        track(done);
+        betweenSyncs.add(() -> {
+            Futures.relay(Async.call(work), done);
+            return done;
+        });
+        pump();
+        return done;
+    }
+
+    CompletableFuture<Void> drain() {
+        return Async.bestEffort(Futures.all(unfinished.values()));
+    }
+
+    /** Somebody waits for the passengers after all. */
+    void hurry() {
+        arePassengersDue = !lane(Kind.PASSENGER).ready.isEmpty();
+        pump();
+    }
+
+    /** Called once the disk has closed, as a write that was under way may land until then. */
+    void failAll() {
+        List.copyOf(unfinished.values()).forEach(it -> it.completeExceptionally(GuardedDisk.closed()));
+    }
+
+    private void pump() {
+        if (isPumping) {
+            return;
+        }
+        isPumping = true;
+        while (!isBusy && disk.isOpen() && (isSyncDue() || !betweenSyncs.isEmpty())) {
+            isBusy = true;
+            Async.call(this::takeTurn).whenComplete((ignored, failure) -> {
+                if (failure != null) {
+                    PeriodicTask.reportIfBug(context.ports().events(), "", failure);
+                }
+                isBusy = false;
+                pump();
+            });
+        }
+        isPumping = false;
+        if (!isPassengerTimed && !lane(Kind.PASSENGER).ready.isEmpty() && disk.isOpen()) {
+            isPassengerTimed = true;
+            context.ports().loop().after(context.limits().nearBatchEvery(), () -> {
+                isPassengerTimed = false;
+                hurry();
+            });
+        }
+    }
+
+    private boolean isSyncDue() {
+        for (Map.Entry<Kind, Lane> lane : lanes.entrySet()) {
+            if (!lane.getValue().ready.isEmpty() && (arePassengersDue || lane.getKey() != Kind.PASSENGER)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private CompletableFuture<Void> takeTurn() {
+        if (turnsOwed > 0 || !isSyncDue()) {
+            turnsOwed = Math.max(0, turnsOwed - 1);
+            return Async.bestEffort(betweenSyncs.remove().get());
+        }
+        Commit commit = new Commit(state, pending, context.limits().apartBytes());
+        List<Change> taken = new ArrayList<>();
+        lanes.values().forEach(lane -> take(lane, commit, taken));
+        arePassengersDue = false;
+        DiskBatch batch = commit.finish(context.ports().loop().wallMicros());
+        boolean isEmpty = batch.changes().isEmpty();
+        return (isEmpty ? Async.done() : disk.write(batch)).thenRun(() -> {
+            commit.publish();
+            taken.forEach(it -> end(it, it.refusal));
+            if (!isEmpty) {
+                listeners.forEach(it -> it.accept(commit));
+            }
+            turnsOwed = betweenSyncs.size();
+        });
+    }
+
+    private void take(Lane lane, Commit commit, List<Change> taken) {
+        long bytes = 0;
+        while (!lane.ready.isEmpty() && bytes < context.limits().pageBytes()) {
+            Change change = lane.ready.remove();
+            bytes += change.bytes;
+            taken.add(change);
+            try {
+                change.action.accept(commit);
+            } catch (RuntimeException e) {
+                change.refusal = e;
+            }
+        }
+    }
+
+    private void end(Change change, @Nullable Throwable failure) {
+        pending.release(change.places);
+        change.lane.bytes -= change.bytes;
+
+        if (failure == null) {
+            change.done.complete(null);
+        } else {
+            change.done.completeExceptionally(failure);
+        }
+    }
+}
