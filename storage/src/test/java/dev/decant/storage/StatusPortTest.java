@@ -1,0 +1,67 @@
+package dev.decant.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class StatusPortTest {
+    private volatile CompletableFuture<String> waitingFor = CompletableFuture.completedFuture("");
+    private final StatusPort port = new StatusPort(() -> waitingFor, () -> "decant_node_ready 1\n");
+    private final InetSocketAddress address = port.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .join();
+
+    @AfterEach
+    void stop() {
+        port.close();
+    }
+
+    @Test
+    void itIsReadyOnlyWhileItWaitsForNothing() throws IOException {
+        assertThat(ask("GET /readyz?probe HTTP/1.1")).startsWith("HTTP/1.1 200");
+        waitingFor = CompletableFuture.completedFuture("a neighbour");
+        assertThat(ask("GET /readyz HTTP/1.1")).startsWith("HTTP/1.1 503").contains("it waits for a neighbour");
+        assertThat(ask("GET /healthz HTTP/1.1")).startsWith("HTTP/1.1 200");
+        waitingFor = CompletableFuture.failedFuture(new TimeoutException());
+        assertThat(ask("GET /readyz HTTP/1.1")).startsWith("HTTP/1.1 503");
+        assertThat(ask("GET /metrics HTTP/1.1")).endsWith("decant_node_ready 1\n");
+    }
+
+    @Test
+    void anythingElseIsRefused() throws IOException {
+        assertThat(ask("GET / HTTP/1.1")).startsWith("HTTP/1.1 404");
+        assertThat(ask("POST /readyz HTTP/1.1")).startsWith("HTTP/1.1 405");
+        assertThat(ask("no such protocol")).startsWith("HTTP/1.1 400");
+    }
+
+    @Test
+    void silentConnectionsGiveWayToNewOnes() throws IOException {
+        List<Socket> silent = new ArrayList<>();
+        for (int i = 0; i < 150; i++) {
+            silent.add(new Socket(address.getAddress(), address.getPort()));
+        }
+        assertThat(ask("GET /readyz HTTP/1.1")).startsWith("HTTP/1.1 200");
+        assertThat(silent.get(0).getInputStream().read()).isEqualTo(-1);
+        for (Socket socket : silent) {
+            socket.close();
+        }
+    }
+
+    private String ask(String line) throws IOException {
+        try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+            socket.getOutputStream().write((line + "\r\nHost: node\r\n\r\n").getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.decant.storage.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.budget.Pools;
+import dev.decant.budget.WorkBudget;
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(300)
+class PacedWorkersTest {
+    private final ExecutorService loop = Pools.of("loop", 1, 1000);
+    private static final ThreadLocal<long[]> CPU = ThreadLocal.withInitial(() -> new long[1]);
+    private final WorkBudget budget = new WorkBudget(() -> 1, () -> 0);
+    private final PacedWorkers workers = new PacedWorkers("n1", loop, budget, 1, () -> CPU.get()[0]);
+
+    @Test
+    void aHoldStopsAllButHandoversAndWhatIsUrgent() {
+        workers.follow(new BackgroundPolicy(0, 0, 1, Duration.ofHours(1).toMillis()));
+        List<CompletableFuture<WorkPriority>> held = Arrays.stream(WorkPriority.values())
+                .filter(it -> it != WorkPriority.HANDOVER)
+                .map(it -> workers.paced(it, () -> it))
+                .toList();
+        assertThat(workers.paced(WorkPriority.HANDOVER, () -> "handover").join())
+                .isEqualTo("handover");
+        assertThat(workers.now(() -> "urgent").join()).isEqualTo("urgent");
+        assertThat(held).noneMatch(CompletableFuture::isDone);
+
+        workers.follow(new BackgroundPolicy(0, 0, 2, 0));
+        assertThat(held).map(CompletableFuture::join).hasSize(6).doesNotHaveDuplicates();
+    }
+
+    /** Two pieces run at once, so the first two may begin before any cost is known. */
+    @Test
+    void aPieceThatIsDearerThanTheBudgetForgivesIsPaidInFull() {
+        workers.follow(new BackgroundPolicy(1, 10, 0, 0));
+        budget.sample();
+        long began = System.nanoTime();
+        for (int i = 0; i < 4; i++) {
+            workers.paced(WorkPriority.HANDOVER, () -> CPU.get()[0] += 40_000_000)
+                    .join();
+        }
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(800));
+    }
+
+    @Test
+    void whatWorkThrowsFailsItsFutureAndCostsNoThread() {
+        for (int i = 0; i < 5; i++) {
+            assertThatThrownBy(workers.paced(WorkPriority.HANDOVER, () -> {
+                        throw new Unavailable("no");
+                    })::join)
+                    .hasCauseInstanceOf(Unavailable.class);
+        }
+    }
+
+    @Test
+    void aMoveRunsInTheIdleClassAndAHandoverDoesNot() {
+        assertThat(workers.paced(WorkPriority.MOVE, PacedWorkersTest::schedulingPolicy)
+                        .join())
+                .isEqualTo("5");
+        assertThat(workers.paced(WorkPriority.HANDOVER, PacedWorkersTest::schedulingPolicy)
+                        .join())
+                .isEqualTo(schedulingPolicy());
+    }
+
+    @Test
+    void ordinaryThreadsTakeOverFromStarvedOnesAndForLongerIfThatRecurs() {
+        long second = Duration.ofSeconds(1).toNanos();
+        Starvation starvation = new Starvation();
+        starvation.observe(0, second, second / 2);
+        assertThat(starvation.lasts(second)).isFalse();
+        starvation.observe(0, second, second / 100);
+        assertThat(starvation.lasts(10 * second)).isTrue();
+        assertThat(starvation.lasts(12 * second)).isFalse();
+        starvation.observe(12 * second, 13 * second, second / 100);
+        assertThat(starvation.lasts(50 * second)).isTrue();
+    }
+
+    private static String schedulingPolicy() {
+        try {
+            String stat = Files.readAllLines(Path.of("/proc/thread-self/stat")).get(0);
+            return stat.substring(stat.lastIndexOf(')') + 2).split(" ")[38];
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
