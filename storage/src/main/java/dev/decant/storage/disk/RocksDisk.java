@@ -56,7 +56,7 @@ final class RocksDisk implements Disk {
         try {
             isAnswered = keys.size() <= MOST_KEYS_ON_THE_LOOP
                     && database.use(rocks -> getFromMemory(rocks, column, keys, values)
-                            && writer.whenCounted(rocks).equals(SyncWriter.COUNTED));
+                            && writer.whenCounted(rocks) == SyncWriter.COUNTED);
         } catch (DiskFailure failure) {
             return CompletableFuture.failedFuture(failure);
         }
