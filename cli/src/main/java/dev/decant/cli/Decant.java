@@ -2,6 +2,7 @@ package dev.decant.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.cli.file.LocalPath;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
@@ -28,6 +29,7 @@ import dev.decant.cluster.deploy.DeployCommand;
 import dev.decant.lab.demo.DemoCommand;
 import dev.decant.server.DaemonCommand;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -151,6 +153,7 @@ public final class Decant {
             Lab.addWhatIsInstalled(lab);
         }
         root.registerConverter(Duration.class, Units::parseDuration)
+                .registerConverter(Path.class, LocalPath::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionStrategy(Decant::run)

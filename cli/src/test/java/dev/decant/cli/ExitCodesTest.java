@@ -10,8 +10,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.decant.cli.terminal.ExitCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -313,6 +316,49 @@ class ExitCodesTest {
         decant("backup " + folder).exits(UNREACHABLE);
         answers("GET /v1/tables/u/docs", "200 {'docs':[]}");
         assertThat(decant("backup " + folder).exits(OK).out()).contains("2 tables");
+    }
+
+    @Test
+    void anImportGoesOnPastItsRejectsAndTellsOfRepeatedKeys() throws IOException {
+        Path input = Files.writeString(folder.resolve("in.csv"), "id,v\nk,first\nbad\nk,last\n");
+        Path rejects = folder.resolve("bad.csv");
+        String command = "doc import t " + input + " --key id --json --rejects ";
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers("POST /v1/batch", RESERVED);
+
+        decant(command + input).exits(ExitCode.USAGE);
+        assertThat(decant(command + rejects + " --dry-run").exits(FAILED).out()).contains("reject 1 bad record");
+        assertThat(rejects).doesNotExist();
+        Run run = decant(command + rejects).exits(FAILED);
+
+        assertThat(run.err()).contains("line 3 has 1 value", "repeated an earlier key, first \"k\" on line 4");
+        assertThat(run.json().toString()).contains("\"documents\":1,", "\"repeatedKeys\":1,\"rejected\":1");
+        assertThat(rejects).hasContent("id,v\nbad\n");
+        assertThat(batches.get(1)).contains("last").doesNotContain("first");
+    }
+
+    @Test
+    void anExportIsWhatItsNameSaysOrIsRefused() throws IOException {
+        answers("GET /v1/tables/t", "200 " + READY);
+        answers("GET /v1/tables/t/docs", "200 {'docs':[{'key':'a','doc':{}},{'key':'b','doc':{}}]}");
+        for (String name : List.of("out.csv", "out.TSV.gz", "out.jsonl.zst", "out.tar.gz", "out.parquet")) {
+            assertThat(decant("doc export t " + folder.resolve(name))
+                            .exits(ExitCode.USAGE)
+                            .err())
+                    .contains("JSON Lines");
+        }
+        assertThat(folder).isEmptyDirectory();
+
+        decant("doc export t " + folder.resolve("out.jsonl.gz")).exits(OK);
+        try (var in = new GZIPInputStream(Files.newInputStream(folder.resolve("out.jsonl.gz")))) {
+            assertThat(in).hasContent(decant("doc export t").out());
+        }
+        Path array = folder.resolve("out.json");
+        decant("doc export t " + array).exits(OK);
+        assertThat(new ObjectMapper().readValue(array.toFile(), Object[].class)).hasSize(8);
+        answers("GET /v1/tables/t/docs", "200 {'docs':[]}");
+        decant("doc export t " + array).exits(OK);
+        assertThat(array).hasContent("[]");
     }
 
     /** Each is a status and a body, with ' for ". They are given in order, and then the last is repeated. A call may end in a key. */

@@ -26,6 +26,17 @@ class UsageTest {
             doc delete reviews -hQ2_zL --yes                      | Put -- before a key
             doc delete reviews -yh                                | Put -- before a key
             backup -hot                                           | take no arguments
+            backup s3://bucket/day1                               | only local paths
+            backup S3:/bucket                                     | only local paths
+            backup me@vault:day1                                  | only local paths
+            backup ~/day1                                         | write $HOME
+            restore gs://bucket/day1                              | only local paths
+            doc export reviews file:///tmp/out.jsonl              | only local paths
+            doc import reviews in.csv --rejects az://box/bad      | only local paths
+            deploy render t.yaml --out vault:/srv/out             | only local paths
+            cluster up --dir hdfs://name/cluster                  | only local paths
+            table list --dir s3://bucket/cluster                  | only local paths
+            doc export reviews reviews:2019.jsonl --dir ./s3:/x   | no cluster in
             table list --url localhost                            | is not a URL
             table list --dir /nowhere                             | decant cluster up --dir /nowhere
             apply /nowhere.plan --url http://127.0.0.1:1 --token t     | no such file: /nowhere.plan

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns whatever ended a command into one message and an exit code. */
@@ -89,6 +90,9 @@ public final class FailureMessages {
         if (thrown instanceof Unanswered unanswered) {
             String doubt = unanswered.mayTakeEffect() ? ". The change may still take effect" : "";
             return new Failure(ExitCode.UNREACHABLE, unanswered.getMessage() + doubt);
+        }
+        if (thrown instanceof TypeConversionException) {
+            return new Failure(ExitCode.USAGE, thrown.getMessage());
         }
         if (thrown instanceof NoSuchFileException missing) {
             return new Failure(ExitCode.USAGE, "no such file: " + missing.getFile());

@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import dev.decant.cli.file.InputFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

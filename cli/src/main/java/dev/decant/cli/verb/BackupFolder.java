@@ -1,5 +1,7 @@
 package dev.decant.cli.verb;
 
+import dev.decant.cli.file.DocumentSource;
+import dev.decant.cli.file.PartialFile;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Document;
 import dev.decant.client.Shape;
@@ -109,8 +111,8 @@ final class BackupFolder {
     void forEach(List<Part> wanted, Consumer<Document> visitor) throws IOException {
         for (Part part : wanted) {
             try (InputStream text = open(part)) {
-                JsonLines lines = JsonLines.exact(text);
-                for (JsonLines.Line line = lines.next(); line != null; line = lines.next()) {
+                DocumentSource lines = DocumentSource.ofBackup(text);
+                for (DocumentSource.Line line = lines.next(); line != null; line = lines.next()) {
                     visitor.accept(line.document());
                 }
             }

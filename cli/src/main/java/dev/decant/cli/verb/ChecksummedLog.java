@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.decant.cli.file.PartialFile;
 import dev.decant.cli.terminal.ExitCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;

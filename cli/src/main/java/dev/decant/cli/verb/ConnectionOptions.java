@@ -2,6 +2,8 @@ package dev.decant.cli.verb;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.decant.cli.file.InputFile;
+import dev.decant.cli.file.LocalPath;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.DecantClient;
 import dev.decant.client.TrustedCertificates;
@@ -51,7 +53,8 @@ final class ConnectionOptions {
             var client = DecantClient.builder().servers(target.servers()).site(site);
             client.token(secret(either(token, target.token())));
             String authorities = either(this.authorities, either(target.authorities(), environment.get("DECANT_CA")));
-            return (authorities == null ? client : client.tls(TrustedCertificates.only(Path.of(authorities)))).build();
+            return (authorities == null ? client : client.tls(TrustedCertificates.only(LocalPath.parse(authorities))))
+                    .build();
         } catch (IOException e) {
             throw ExitCode.USAGE.because("cannot read the connection's settings: " + e);
         }
@@ -61,7 +64,7 @@ final class ConnectionOptions {
         String urls = dir != null ? this.urls : either(this.urls, environment.get("DECANT_URL"));
         String dir = urls != null ? this.dir : either(this.dir, environment.get("DECANT_DIR"));
         if (dir != null) {
-            Target local = localCluster(Path.of(dir), site);
+            Target local = localCluster(LocalPath.parse(dir), site);
             return urls == null ? local : new Target(servers(urls), local.token(), local.authorities());
         }
         if (urls == null) {
@@ -107,7 +110,7 @@ final class ConnectionOptions {
         if (token == null) {
             throw ExitCode.USAGE.because("a token is needed: set DECANT_TOKEN, or give --token");
         }
-        String secret = (token.startsWith("@") ? Files.readString(Path.of(token.substring(1))) : token).strip();
+        String secret = (token.startsWith("@") ? InputFile.read(LocalPath.parse(token.substring(1))) : token).strip();
         if (!secret.matches("\\p{Graph}+")) {
             throw ExitCode.USAGE.because("a token is one word of ASCII");
         }

@@ -1,14 +1,12 @@
 package dev.decant.cli.verb;
 
+import dev.decant.cli.file.InputFile;
+import dev.decant.cli.file.LocalPath;
 import dev.decant.cli.terminal.ExitCode;
-import dev.decant.cli.terminal.Units;
 import dev.decant.client.Document;
 import dev.decant.client.Documents;
-import dev.decant.client.Op;
-import dev.decant.client.Table;
 import dev.decant.client.Tables;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -16,12 +14,18 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "doc", description = "Read, write, import and export documents.", footer = """
+@Command(
+        name = "doc",
+        subcommands = ImportVerb.class,
+        description = "Read, write, import and export documents.",
+        footer = """
 
                 Examples:
                   decant doc put reviews r1 '{"stars": 5}'
                   decant doc get reviews r1
                   decant doc import reviews reviews.jsonl --key id
+                  decant doc import reviews shop.csv.gz --key sku --rejects bad.csv
+                  decant doc export reviews reviews.jsonl.gz
                   decant doc export reviews --deleted | decant doc import restored""")
 public final class DocVerbs {
     /** Names one document. */
@@ -72,7 +76,7 @@ public final class DocVerbs {
             throws IOException {
         Documents documents = which.forWriting(change);
         String source = json == null || json.equals("-") ? "@-" : json;
-        String text = source.startsWith("@") ? InputFile.read(Path.of(source.substring(1))) : source;
+        String text = source.startsWith("@") ? InputFile.read(LocalPath.parse(source.substring(1))) : source;
         if (change.isDryRun()) {
             change.proceedsTo((documents.get(which.key).execute().isPresent() ? "replace " : "add ") + which);
         } else {
@@ -88,47 +92,15 @@ public final class DocVerbs {
         }
     }
 
-    @Command(name = "import", description = "Store the documents of a JSON Lines file. Harmless to repeat.")
-    void importLines(
-            @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.") String table,
-            @Parameters(
-                            index = "1",
-                            paramLabel = "FILE",
-                            defaultValue = "-",
-                            description = "Lines of {\"key\", \"doc\"} (default: standard input).")
-                    Path file,
-            @Option(
-                            names = "--key",
-                            paramLabel = "FIELD",
-                            description = "Each line is a document, and this field its key.")
-                    String keyField,
-            @Mixin ChangeSession change)
-            throws IOException {
-        Table target = change.client().tables().get(table).execute();
-        try (InputStream lines = InputFile.open(file)) {
-            var source = new JsonLines(lines, keyField);
-            if (change.isDryRun()) {
-                change.proceedsTo("import " + Units.count(source.check(), "document") + " into " + table);
-            } else {
-                var tally = new DocumentCounter();
-                new Import(
-                                change,
-                                line -> Op.put(table, line.key(), line.json()).onlyIn(target.id()),
-                                tally)
-                        .run(source);
-                change.show(tally.total(), done -> "Imported " + done + ".");
-            }
-        }
-    }
-
-    @Command(aliases = "scan", description = "Write every document as JSON Lines of {\"key\", \"version\", \"doc\"}.")
+    @Command(aliases = "scan", description = "Write every document as {\"key\", \"version\", \"doc\"}.")
     void export(
             @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.") String table,
             @Parameters(
                             index = "1",
                             paramLabel = "FILE",
                             defaultValue = "-",
-                            description = "A plain file, which appears only once complete (default: standard output).")
+                            description =
+                                    "JSON Lines, or an array for .json, and gzip for .gz. It appears only once complete (default: standard output).")
                     Path file,
             // Gets a deleted table's documents back. Off, so that none is read by accident. Turn it on after a deletion
             // by mistake. Not measured; journal 0250.
@@ -144,7 +116,7 @@ public final class DocVerbs {
         Documents documents = session.client().documents(table, id == null ? idOf(session, table, deleted) : id);
         var tally = new DocumentCounter();
         var export = new Export(deleted ? documents::scanDeleted : documents::scan, Export.START, tally);
-        if (file.toString().equals("-")) {
+        if (LocalPath.isStandardStream(file)) {
             export.to(session.terminal()::print);
             session.terminal().note("Exported " + tally.total() + ".");
         } else {

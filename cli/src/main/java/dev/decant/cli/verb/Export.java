@@ -1,11 +1,11 @@
 package dev.decant.cli.verb;
 
+import dev.decant.cli.file.ExportFile;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.client.Document;
 import dev.decant.client.Listing;
 import dev.decant.client.Listing.Page;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,11 +46,10 @@ final class Export {
         return new ArrayList<>(cursors);
     }
 
-    /** Half an export looks just like a whole one, so the file gets its name only once all of it is on disk. */
     void to(Path file, Terminal terminal) throws IOException {
-        try (var out = new PartialFile(file)) {
+        try (var out = new ExportFile(file)) {
             to(lines -> {
-                out.write((lines + "\n").getBytes(StandardCharsets.UTF_8));
+                out.write(lines);
                 terminal.progress("exporting", tally.total().toString());
             });
             out.finish();

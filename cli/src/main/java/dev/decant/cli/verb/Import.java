@@ -5,10 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.decant.cli.file.DocumentSource;
+import dev.decant.cli.file.DocumentSource.Line;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Terminal;
-import dev.decant.cli.verb.JsonLines.Line;
 import dev.decant.client.DecantClient;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +52,12 @@ final class Import {
         this.tally = tally;
     }
 
-    void run(JsonLines source) throws IOException {
+    /** @param seen is shown each line before it is sent */
+    void run(DocumentSource source, Consumer<Line> seen) throws IOException {
         List<Lane> lanes = Stream.generate(Lane::new).limit(LANES).toList();
         try {
             for (Line line = next(source, lanes); line != null; line = next(source, lanes)) {
+                seen.accept(line);
                 lanes.get(Math.floorMod(requireNonNull(line.document().key()).hashCode(), LANES))
                         .add(line);
             }
@@ -75,7 +79,7 @@ final class Import {
     }
 
     /** Whoever goes on from a bad line counts on those before it being stored. */
-    private static @Nullable Line next(JsonLines source, List<Lane> lanes) throws IOException {
+    private static @Nullable Line next(DocumentSource source, List<Lane> lanes) throws IOException {
         try {
             return source.next();
         } catch (ExitCode.Stop badLine) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
+import dev.decant.cli.file.DocumentSource;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
@@ -285,7 +286,7 @@ public final class RestoreVerb implements Callable<Void> {
         Progress from = target.progress();
         for (int done = partsKept(table, parts, from); done < parts.size(); done++) {
             try (InputStream lines = backup.open(parts.get(done))) {
-                writer.run(JsonLines.exact(lines));
+                writer.run(DocumentSource.ofBackup(lines), line -> {});
             }
             log.note(new Progress(from.subject(), from.creation(), from.versionFloor(), site, done + 1));
         }

@@ -90,7 +90,8 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
 
     public static MovePlan parse(String text) {
         Parser parser = new Parser();
-        text.lines().forEach(parser::take);
+        // Some editors begin a file with a byte order mark, and plans may be joined.
+        text.replace("\ufeff", "").lines().forEach(parser::take);
         StringBuilder canonical = new StringBuilder();
         parser.moves.forEach(move -> canonical.append(move.canonical()));
         String digest = UUID.nameUUIDFromBytes(canonical.toString().getBytes(UTF_8))

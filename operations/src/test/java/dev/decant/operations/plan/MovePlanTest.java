@@ -91,4 +91,11 @@ class MovePlanTest {
 
         assertThat(plan.name()).matches(MovePlan.NAME);
     }
+
+    @Test
+    void aByteOrderMarkChangesNothing() {
+        String plan = "# Split it.\r\nreviews shards=4\r\n";
+
+        assertThat(MovePlan.parse("\ufeff" + plan)).isEqualTo(MovePlan.parse(plan));
+    }
 }

@@ -1,4 +1,4 @@
-package dev.decant.cli.verb;
+package dev.decant.cli.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,0 +1,94 @@
+package dev.decant.cli.file;
+
+import dev.decant.cli.file.Records.Found;
+import dev.decant.cli.terminal.ExitCode;
+import dev.decant.client.Document;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** The documents of a file to import, or of a part of a backup. */
+public final class DocumentSource implements AutoCloseable {
+    public enum Format {
+        JSON,
+        CSV
+    }
+
+    /** A document, and the line on which its record begins. */
+    public record Line(long number, Document document) {}
+
+    private final InputStream bytes;
+    private final Records records;
+    private final RecordLayout layout;
+    private final @Nullable Rejects rejects;
+
+    private DocumentSource(InputStream bytes, Records records, RecordLayout layout, @Nullable Rejects rejects) {
+        this.bytes = bytes;
+        this.records = records;
+        this.layout = layout;
+        this.rejects = rejects;
+    }
+
+    /**
+     * @param format null to go by the file's name
+     * @param key null for the records of an export
+     * @param rejects null to stop at the first bad record
+     */
+    public static DocumentSource open(
+            Path file, @Nullable Format format, @Nullable String key, @Nullable Rejects rejects) throws IOException {
+        InputStream bytes = InputFile.open(file);
+        try {
+            var in = new RecordBuffer(bytes);
+            RecordLayout layout = key == null ? new RecordLayout.Entry(false) : RecordLayout.Bare.keyedBy(key);
+            boolean isCsv = (format == null ? formatOf(FileName.of(file), in) : format) == Format.CSV;
+            return new DocumentSource(bytes, isCsv ? csv(in, layout) : new JsonRecords(in), layout, rejects);
+        } catch (RuntimeException e) {
+            bytes.close();
+            throw e;
+        }
+    }
+
+    public static DocumentSource ofBackup(InputStream part) {
+        return new DocumentSource(part, new JsonRecords(new RecordBuffer(part)), new RecordLayout.Entry(true), null);
+    }
+
+    private static Format formatOf(FileName name, RecordBuffer in) {
+        // Exports of earlier releases are JSON Lines whatever they are called.
+        if (in.at(0) == '{' && in.at(1) == '"') {
+            return Format.JSON;
+        }
+        if (name.isOfAnotherFormat() && in.at(0) != RecordBuffer.END) {
+            throw ExitCode.USAGE.because("an import cannot read ." + name.extension()
+                    + ". Give it JSON, JSON Lines or CSV, or gzip of those");
+        }
+        return name.isCsv() && in.at(0) != RecordBuffer.END ? Format.CSV : Format.JSON;
+    }
+
+    private static Records csv(RecordBuffer in, RecordLayout layout) throws IOException {
+        if (layout instanceof RecordLayout.Bare bare) {
+            return new CsvRecords(in, bare.key().getMatchingProperty());
+        }
+        throw ExitCode.USAGE.because("name the column of the CSV that has the keys, with --key COLUMN");
+    }
+
+    /** The next document, or null at the end. */
+    public @Nullable Line next() throws IOException {
+        while (true) {
+            try {
+                Found record = records.next();
+                return record == null ? null : new Line(record.raw().line(), layout.documentIn(record));
+            } catch (BadRecord bad) {
+                if (rejects == null) {
+                    throw ExitCode.FAILED.because(bad.getMessage());
+                }
+                rejects.add(bad, records.header());
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        bytes.close();
+    }
+}

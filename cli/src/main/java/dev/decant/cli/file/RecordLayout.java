@@ -1,0 +1,142 @@
+package dev.decant.cli.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.decant.cli.file.Records.Found;
+import dev.decant.client.Document;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Where a record has its key and its document. It checks their limits, as a server would only once later ones were stored. */
+sealed interface RecordLayout {
+    int KEY_BYTES = 1024;
+    int FIELDS_SHOWN = 12;
+
+    /** @throws BadRecord if the record is not laid out so */
+    Document documentIn(Found record) throws IOException;
+
+    /** The record is the document, and has its key inside. */
+    record Bare(JsonPointer key) implements RecordLayout {
+        /** How mongoexport wraps an id. */
+        private static final List<String> WRAPPERS = List.of("$oid", "$numberInt", "$numberLong", "$uuid");
+
+        /** @param key a field's name, or a JSON pointer if it begins with a slash */
+        static Bare keyedBy(String key) {
+            return new Bare(JsonPointer.compile(
+                    key.startsWith("/") ? key : "/" + key.replace("~", "~0").replace("/", "~1")));
+        }
+
+        @Override
+        public Document documentIn(Found record) throws IOException {
+            Field found = step(record.raw(), record.json(), key);
+            for (JsonPointer rest = key.tail(); !rest.matches(); rest = rest.tail()) {
+                found = step(record.raw(), found.json(), rest);
+            }
+            List<Field> inside = found.kind() == JsonToken.START_OBJECT ? Field.allOf(found.json()) : List.of();
+            boolean isWrapped =
+                    inside.size() == 1 && WRAPPERS.contains(inside.get(0).name());
+            return new Document(
+                    keyIn(record.raw(), isWrapped ? inside.get(0) : found),
+                    null,
+                    withinLimit(record.raw(), record.json()));
+        }
+
+        private static Field step(RawRecord raw, String json, JsonPointer path) throws IOException {
+            List<Field> fields = Field.allOf(json);
+            Field found = only(raw, fields, path.getMatchingProperty());
+            if (found == null) {
+                throw raw.bad("has no " + JsonText.shown(path.getMatchingProperty()) + " for its key"
+                        + (fields.isEmpty() ? "" : ", but has " + namesOf(fields)));
+            }
+            return found;
+        }
+    }
+
+    /**
+     * {@code {"key", "version", "doc"}}, as an export writes it.
+     *
+     * @param isExact whether the document is one string, as in a backup
+     */
+    record Entry(boolean isExact) implements RecordLayout {
+        private static final List<String> FIELDS = List.of("key", "version", "doc");
+        private static final Pattern VERSION = Pattern.compile("\"[0-9a-f]{32}\"|null");
+        private static final String ADVICE = ". If each record is a document, name its key with --key FIELD";
+
+        @Override
+        public Document documentIn(Found record) throws IOException {
+            RawRecord raw = record.raw();
+            List<Field> fields = Field.allOf(record.json());
+            Field key = only(raw, fields, "key");
+            Field version = only(raw, fields, "version");
+            Field doc = only(raw, fields, "doc");
+            if (key == null
+                    || doc == null
+                    || doc.kind() != (isExact ? JsonToken.VALUE_STRING : JsonToken.START_OBJECT)) {
+                throw raw.bad("needs one \"key\" and one object \"doc\"" + ADVICE);
+            }
+            if (isExact) {
+                return new Document(keyIn(raw, key), version == null ? null : version.text(), doc.json());
+            }
+            List<Field> others = fields.stream().filter(Entry::isUsersOwn).toList();
+            if (!others.isEmpty()) {
+                throw raw.bad("has " + namesOf(others) + " beside \"key\" and \"doc\", which would be lost" + ADVICE);
+            }
+            return new Document(keyIn(raw, key), null, withinLimit(raw, JsonText.withoutSpacing(doc.json())));
+        }
+
+        private static boolean isUsersOwn(Field field) {
+            return !FIELDS.contains(field.name())
+                    || (field.name().equals("version")
+                            && !VERSION.matcher(field.json()).matches());
+        }
+    }
+
+    private static @Nullable Field only(RawRecord raw, List<Field> fields, String name) {
+        Field found = null;
+        for (Field field : fields) {
+            if (field.name().equals(name)) {
+                if (found != null) {
+                    throw raw.bad("has " + JsonText.shown(name) + " twice");
+                }
+                found = field;
+            }
+        }
+        return found;
+    }
+
+    private static String keyIn(RawRecord raw, Field field) throws IOException {
+        if (field.kind() != JsonToken.VALUE_STRING && field.kind() != JsonToken.VALUE_NUMBER_INT) {
+            throw raw.bad("needs a string or a whole number in " + JsonText.shown(field.name())
+                    + (field.kind().isStructStart()
+                            ? ". For a key that lies deeper, give --key a pointer such as /a/b"
+                            : ""));
+        }
+        String key = field.text();
+        if (key.isEmpty()
+                || key.getBytes(UTF_8).length > KEY_BYTES
+                || !UTF_8.newEncoder().canEncode(key)) {
+            throw raw.bad("needs a key of 1 to 1,024 bytes of UTF-8");
+        }
+        return key;
+    }
+
+    private static String withinLimit(RawRecord raw, String document) {
+        if (document.getBytes(UTF_8).length > JsonText.DOCUMENT_BYTES) {
+            throw raw.bad("has a document of over 1 MiB");
+        }
+        return document;
+    }
+
+    private static String namesOf(List<Field> fields) {
+        return fields.stream()
+                .limit(FIELDS_SHOWN)
+                .map(Field::name)
+                .map(JsonText::shown)
+                .collect(joining(", "));
+    }
+}
