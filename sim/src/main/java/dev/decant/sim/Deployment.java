@@ -11,11 +11,11 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.sim.machine.Machine;
+import dev.decant.sim.nodes.OwnStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -23,14 +23,6 @@ import java.util.stream.Stream;
 public final class Deployment {
     /** So many servers and movers in each site. */
     public record Shape(int servers, int movers, Duration lease, Limits limits) {}
-
-    /** Hears every process's events. */
-    @FunctionalInterface
-    public interface Listener {
-        void record(Machine machine, Event event, String subject, String detail);
-    }
-
-    private static final Set<Event> ROUTINE = Set.of(Event.HANDSHAKE_DONE, Event.PASS_DONE, Event.PAGE_HALVED);
 
     private static final List<String> EVENT_NAMES = Stream.of(Event.values())
             .map(event -> event.name().toLowerCase(Locale.ROOT).replace('_', '-'))
@@ -41,14 +33,14 @@ public final class Deployment {
     private final List<SimulatedProcess<ServerRole>> servers = new ArrayList<>();
     private final List<SimulatedProcess<MoverRole>> movers = new ArrayList<>();
     private final List<SimulatedProcess<?>> members = new ArrayList<>();
-    private final List<Listener> listeners = new ArrayList<>();
+
     private List<String> configuredNames;
     private BiConsumer<Machine, ServerRole> afterServerTask = (machine, role) -> {};
 
     public Deployment(World world, Shape shape) {
         this.world = world;
         this.shape = shape;
-        configuredNames = world.placements();
+        configuredNames = world.hasOwnStore() ? List.of() : world.placements();
         for (String site : world.sites()) {
             for (int number = 1; number <= shape.servers(); number++) {
                 servers.add(new SimulatedProcess<>(world, site + "-s" + number, site, this::startServer));
@@ -107,8 +99,8 @@ public final class Deployment {
         configuredNames = placements;
     }
 
-    public void listen(Listener listener) {
-        listeners.add(listener);
+    public void listen(World.Listener listener) {
+        world.listen(listener);
     }
 
     public void afterEachServerTask(BiConsumer<Machine, ServerRole> check) {
@@ -116,16 +108,31 @@ public final class Deployment {
     }
 
     private ServerRole startServer(Machine machine) {
-        Ports ports = ports(machine);
-        ServerRole role = new ServerRole(ports, settings(machine, ports));
+        ServerRole role;
+        if (world.hasOwnStore()) {
+            OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
+            role = new ServerRole(store.ports(), settings(machine, store.ports()));
+        } else {
+            Ports ports = world.ports(machine, world.eventsOf(machine));
+            role = new ServerRole(ports, settings(machine, ports));
+        }
         machine.afterEachTask(() -> afterServerTask.accept(machine, role));
         machine.execute(role::start);
         return role;
     }
 
     private MoverRole startMover(Machine machine) {
-        Ports ports = ports(machine);
-        MoverRole role = new MoverRole(ports, settings(machine, ports), world.fence(machine));
+        MoverRole role;
+        if (world.hasOwnStore()) {
+            OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
+            role = new MoverRole(
+                    store.ports(),
+                    settings(machine, store.ports()),
+                    store.client().fence());
+        } else {
+            Ports ports = world.ports(machine, world.eventsOf(machine));
+            role = new MoverRole(ports, settings(machine, ports), world.fence(machine));
+        }
         machine.execute(role::start);
         return role;
     }
@@ -145,17 +152,6 @@ public final class Deployment {
                 shape.lease(),
                 placements,
                 shape.limits());
-    }
-
-    private Ports ports(Machine machine) {
-        return world.ports(machine, (event, subject, detail) -> {
-            if (world.trace().wantsEveryCall() || !ROUTINE.contains(event)) {
-                world.trace().note(machine, () -> String.join(" ", nameOf(event), subject, detail));
-            }
-            for (Listener listener : listeners) {
-                listener.record(machine, event, subject, detail);
-            }
-        });
     }
 
     @SuppressWarnings("EnumOrdinal") // an index that is never stored or sent

@@ -19,6 +19,7 @@ public final class SimulatedProcess<R> {
     private Machine machine;
     private R role;
     private AtomicInteger unanswered;
+    private boolean hadClockErred;
 
     SimulatedProcess(World world, String name, String site, Function<Machine, R> starter) {
         this.world = world;
@@ -71,9 +72,15 @@ public final class SimulatedProcess<R> {
         return unanswered.get();
     }
 
+    /** In any of its runs. */
+    public boolean hasClockErred() {
+        return hadClockErred || machine.clocks().hasErred();
+    }
+
     /** Starts a new run, if the last one is over. */
     public void restart() {
         if (machine.isCrashed()) {
+            hadClockErred = hasClockErred();
             boot();
             world.trace().note(this, () -> "starts again");
         }

@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import dev.decant.sim.campaign.Outcome;
 import dev.decant.sim.campaign.Simulator;
+import dev.decant.sim.campaign.StoreKind;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.run.Run;
 import dev.decant.sim.story.Story;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The way into the simulator, for a campaign that may have loaded it with an altered protocol. */
 public final class Simulation implements Simulator {
     @Override
-    public Outcome run(long seed, @Nullable Reader reader) {
-        return new Run(seed).play(reader);
+    public Outcome run(long seed, StoreKind store, @Nullable Reader reader) {
+        return Run.play(seed, store, reader);
     }
 
     @Override
@@ -21,7 +22,7 @@ public final class Simulation implements Simulator {
     }
 
     @Override
-    public List<String> rarePaths() {
-        return InvariantChecker.rarePaths();
+    public List<String> rarePaths(StoreKind store) {
+        return InvariantChecker.rarePaths(store);
     }
 }

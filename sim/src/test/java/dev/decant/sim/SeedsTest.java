@@ -9,6 +9,7 @@ import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.campaign.Seeds;
 import dev.decant.sim.campaign.SimCommand;
 import dev.decant.sim.campaign.Simulator;
+import dev.decant.sim.campaign.StoreKind;
 import dev.decant.sim.campaign.Summary;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -62,8 +63,9 @@ class SeedsTest {
     @Test
     void tellingARunDoesNotChangeIt() {
         for (long seed = 1; seed <= 3; seed++) {
-            Outcome told = SafeguardRemover.all().run(seed, new Simulator.Reader(line -> {}, true));
-            assertThat(told).isEqualTo(SafeguardRemover.all().run(seed, null));
+            Outcome told =
+                    SafeguardRemover.all().run(seed, StoreKind.CASSANDRA, new Simulator.Reader(line -> {}, true));
+            assertThat(told).isEqualTo(SafeguardRemover.all().run(seed, StoreKind.CASSANDRA, null));
         }
     }
 
@@ -81,6 +83,6 @@ class SeedsTest {
     }
 
     private static Summary run(Seeds seeds) throws Exception {
-        return new Campaign(SafeguardRemover.all(), seeds, 1).run(CORES, progress -> {});
+        return new Campaign(SafeguardRemover.all(), StoreKind.CASSANDRA, seeds, 1).run(CORES, progress -> {});
     }
 }

@@ -27,7 +27,7 @@ public final class BatchChecker {
 
     public BatchChecker(World world) {
         this.world = world;
-        world.store().onWrite(call -> world.check(() -> sent(call)));
+        world.backend().onWrite(call -> world.check(() -> sent(call)));
     }
 
     public void drafted(MovePlan plan) {
@@ -41,7 +41,7 @@ public final class BatchChecker {
     }
 
     private void sent(Call call) {
-        for (Fact.Reached fact : InvariantChecker.stepsIn(call)) {
+        for (Fact.Reached fact : call.steps()) {
             Order order = fact.order();
             String batch = order.terms().batch();
             // A rival plan may be accepted under the name after the first has ended.
@@ -57,7 +57,7 @@ public final class BatchChecker {
                         "batches",
                         "move %s of %s began after its batch %s had ended",
                         order.moveId(),
-                        InvariantChecker.tableOf(call),
+                        call.table(),
                         batch);
             }
         }

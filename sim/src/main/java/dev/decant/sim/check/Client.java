@@ -34,12 +34,14 @@ public final class Client {
 
     private final InvariantChecker invariantChecker;
     private final World world;
+    private final VersionOrder versionOrder;
     private boolean mayFail = true;
     private long answered;
 
     public Client(InvariantChecker invariantChecker) {
         this.invariantChecker = invariantChecker;
         world = invariantChecker.deployment().world();
+        versionOrder = new VersionOrder(invariantChecker, world);
     }
 
     /** Neither a move nor a cut between sites is a reason for a request to fail. */
@@ -83,14 +85,14 @@ public final class Client {
         History history = invariantChecker.history(table);
         History.Write write =
                 document == null ? history.delete(second.site(), key) : history.put(second.site(), key, document);
+        ObjIntConsumer<Version> judge = judgeOf(table, write);
         return second.ask(role -> role.documents().reserve(TableRef.named(table), key, 0))
                 .thenCompose(reservation -> {
                     Function<ServerRole, CompletableFuture<Version>> store = role -> document == null
                             ? role.documents().delete(reservation, () -> true)
                             : role.documents().put(reservation, document.getBytes(UTF_8), () -> true);
                     world.timeline().after(late, () -> first.ask(store));
-                    return new Request(second, table, write.start(), write)
-                            .send(store, (version, incarnation) -> history.acknowledged(write, incarnation, version));
+                    return new Request(second, table, write.start(), write).send(store, judge);
                 });
     }
 
@@ -161,7 +163,7 @@ public final class Client {
                 .thenCompose(id -> awaitRepair(server, id))
                 .thenRun(() -> world.check(() -> {
                     world.trace().note(server, () -> "says that the repair is done");
-                    List<Integer> among = world.store().isFenced(server.site()) ? List.of() : world.unfencedSites();
+                    List<Integer> among = world.backend().isFenced(server.site()) ? List.of() : world.unfencedSites();
                     starts.forEach(
                             (table, start) -> invariantChecker.history(table).repaired(start, among));
                     for (int site = 0; site < world.sites().size(); site++) {
@@ -185,12 +187,22 @@ public final class Client {
             History.Write write,
             Function<ServerRole, CompletableFuture<Version>> call) {
         Request request = new Request(server, table, write.start(), write);
-        return request.send(call, (version, incarnation) -> request.history.acknowledged(write, incarnation, version))
-                .whenComplete((version, failure) -> {
-                    if (failure != null && Async.cause(failure) instanceof RequestRefused) {
-                        request.history.refused(write);
-                    }
-                });
+        return request.send(call, judgeOf(table, write)).whenComplete((version, failure) -> {
+            if (failure != null && Async.cause(failure) instanceof RequestRefused) {
+                request.history.refused(write);
+            } else if (failure != null) {
+                write.document().ifPresent(versionOrder::failed);
+            }
+        });
+    }
+
+    /** For a write that begins now. */
+    private ObjIntConsumer<Version> judgeOf(String table, History.Write write) {
+        long began = world.timeline().now();
+        return (version, incarnation) -> {
+            invariantChecker.history(table).acknowledged(write, incarnation, version);
+            versionOrder.acknowledged(write.start().site(), table, incarnation, write.key(), began, version);
+        };
     }
 
     private final class Request {

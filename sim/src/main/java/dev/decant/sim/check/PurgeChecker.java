@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Checks that no storage is left unpurged. A write may arrive at any time, so nobody can promise that a purged storage
+ * Checks that no storage is left unpurged. Decant's own nodes seal it, so no living one may keep a row.
+ *
+ * <p>On Cassandra a write may arrive at any time, so nobody can promise that a purged storage
  * stays empty for ever; but what a site's quorum holds well before the second purge is due must go.
  */
 public final class PurgeChecker {
@@ -30,7 +32,9 @@ public final class PurgeChecker {
         long grace = deployment.shape().limits().secondPurgeAfter().toNanos() / 2;
         deployment.listen((machine, event, subject, storage) -> {
             PurgedStorage purged = new PurgedStorage(machine.site(), storage);
-            if (event == Event.STORAGE_PURGED && owed.putIfAbsent(purged, new ArrayList<>()) == null) {
+            if (event == Event.STORAGE_PURGED
+                    && !world.hasOwnStore()
+                    && owed.putIfAbsent(purged, new ArrayList<>()) == null) {
                 world.timeline().after(grace, () -> noteStragglers(purged));
             }
         });
@@ -42,7 +46,7 @@ public final class PurgeChecker {
     }
 
     private void noteStragglers(PurgedStorage purged) {
-        world.store().storages().stream()
+        world.backend().storages().stream()
                 .skip(byName.size())
                 .forEach(storage -> byName.put(storage.toString(), storage));
         if (clocksAgree) {
@@ -52,7 +56,7 @@ public final class PurgeChecker {
 
     /** What is left to purge in these sites, in words, or empty. */
     public String leftBeside(Predicate<Storage> isKept, List<String> sites) {
-        for (Storage storage : world.store().storages()) {
+        for (Storage storage : world.backend().storages()) {
             for (String name : isKept.test(storage) ? List.<String>of() : sites) {
                 int site = world.sites().indexOf(name);
                 List<Row> left = rows(site, storage);
@@ -67,8 +71,11 @@ public final class PurgeChecker {
     }
 
     private List<Row> rows(int site, Storage storage) {
-        return world.store().visible(site, storage).stream()
-                .flatMap(row -> world.store().assured(site, storage, row.key()).stream())
+        if (world.hasOwnStore()) {
+            return world.backend().visible(site, storage);
+        }
+        return world.backend().visible(site, storage).stream()
+                .flatMap(row -> world.backend().assured(site, storage, row.key()).stream())
                 .toList();
     }
 }

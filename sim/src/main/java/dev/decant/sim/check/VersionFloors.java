@@ -9,6 +9,8 @@ final class VersionFloors {
     static final String ACKNOWLEDGED = "acknowledged";
     static final Version NOTHING = new Version(Long.MIN_VALUE, 0);
 
+    static final Version EVERYTHING = new Version(Long.MAX_VALUE, 0);
+
     /** @param promise the one that a read below this floor would break */
     record Floor(long since, Version version, String promise, String because) {}
 
@@ -37,5 +39,10 @@ final class VersionFloors {
 
     boolean raise(Floor floor) {
         return floor.version.compareTo(now().version) > 0 && floors.add(floor);
+    }
+
+    void lowerTo(Version most) {
+        floors.replaceAll(
+                it -> it.version.compareTo(most) <= 0 ? it : new Floor(it.since, most, it.promise, it.because));
     }
 }

@@ -10,6 +10,7 @@ public final class Clocks {
     private long rateSince;
     private long tickedBefore;
     private long nanosOffset;
+    private boolean hasErred;
     private long wallOffsetMicros = EPOCH_MICROS;
 
     Clocks(EventQueue timeline, long origin) {
@@ -35,10 +36,17 @@ public final class Clocks {
         tickedBefore = ticked();
         rateSince = timeline.now();
         rate = newRate;
+        hasErred = true;
     }
 
     public void stepWall(long nanos) {
         wallOffsetMicros += nanos / 1000;
+        hasErred |= nanos != 0;
+    }
+
+    /** Whether the wall clock has ever been stepped, or made to drift. */
+    public boolean hasErred() {
+        return hasErred;
     }
 
     /** How far the wall clock is ahead of true time. */

@@ -12,6 +12,7 @@ import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
@@ -19,8 +20,8 @@ import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.machine.SeededRandom;
+import dev.decant.sim.store.Backend;
 import dev.decant.sim.store.Call;
-import dev.decant.sim.store.Store;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -38,7 +39,7 @@ final class LossesInMoves {
     private final InvariantChecker checker;
     private final Deployment deployment;
     private final World world;
-    private final Store store;
+    private final Backend store;
     private final SeededRandom random;
     private final Nemesis nemesis;
     private final Operators operators;
@@ -60,7 +61,7 @@ final class LossesInMoves {
         this.checker = checker;
         this.deployment = checker.deployment();
         this.world = deployment.world();
-        this.store = world.store();
+        this.store = world.backend();
         this.random = world.random();
         this.nemesis = nemesis;
         this.operators = operators;
@@ -68,7 +69,8 @@ final class LossesInMoves {
         emptiedCopies = random.oneOf(0.0, 0.0, 0.2, 0.5);
         forgottenPromotions = world.sites().size() == 1 ? 0 : random.oneOf(0.0, 0.0, 0.05, 0.5);
         lostSites = world.sites().size() == 1 ? 0 : random.oneOf(0.0, 0.0, 0.0, 0.05);
-        strayWrites = random.oneOf(0.0, 0.0, 0.01, 0.1);
+        // Real nodes come by such writes when they lose their disks.
+        strayWrites = world.hasOwnStore() ? 0 : random.oneOf(0.0, 0.0, 0.01, 0.1);
     }
 
     void start() {
@@ -91,9 +93,9 @@ final class LossesInMoves {
     }
 
     private void sent(Call call) {
-        String table = InvariantChecker.tableOf(call);
-        InvariantChecker.factsIn(call, Fact.Released.class).forEach(it -> released.add(it.rank()));
-        for (Fact.Reached step : InvariantChecker.stepsIn(call)) {
+        String table = call.table();
+        call.facts(Fact.Released.class).forEach(it -> released.add(it.rank()));
+        for (Fact.Reached step : call.steps()) {
             Map<OrderRank, Fact.Reached> orders = furthest.computeIfAbsent(table, it -> new TreeMap<>());
             Fact.Reached before = orders.get(step.rank());
             if (before == null || !before.step().isAtLeast(step.step())) {
@@ -132,13 +134,15 @@ final class LossesInMoves {
     private boolean changesRings(Order order) {
         return order.from().isPresent()
                 && order.target().isPresent()
-                && !store.ring(order.from().get().placement())
-                        .equals(store.ring(order.target().get().placement()));
+                && !ringOf(order.from().get()).equals(ringOf(order.target().get()));
+    }
+
+    static String ringOf(Storage storage) {
+        return PlacementName.parse(storage.placement()).ring();
     }
 
     private void emptyIfSpare(String table, int incarnation, Storage storage) {
-        // Without logs, nothing tells of a loss during a full pass.
-        if (!store.ring(storage.placement()).offersBulk() || !isSpare(table, incarnation, storage)) {
+        if (!nemesis.storeFaults().mayEmpty(storage) || !isSpare(table, incarnation, storage)) {
             return;
         }
         int first = random.nextInt(world.sites().size());
@@ -146,7 +150,7 @@ final class LossesInMoves {
         for (int site = 0; site < world.sites().size(); site++) {
             if (everywhere || site == first) {
                 note(site, "LOSES ITS DISKS of " + storage + " of " + table);
-                store.loseDisks(site, storage, !everywhere);
+                nemesis.storeFaults().empty(site, storage, !everywhere);
             }
         }
     }
@@ -188,11 +192,12 @@ final class LossesInMoves {
                 Storage storage = random.pick(view.live());
                 Row row = checker.history(table).doomed(server.site(), view.incarnation(), Key.of("s" + strays++));
                 note(server.site(), "LOSES " + row + " of " + storage + ", but for one replica");
-                store.loseAllButOneCopy(
-                        storage,
-                        row,
-                        server.site(),
-                        random.nextInt(world.sites().size()));
+                world.store()
+                        .loseAllButOneCopy(
+                                storage,
+                                row,
+                                server.site(),
+                                random.nextInt(world.sites().size()));
             }
         });
     }
@@ -211,18 +216,17 @@ final class LossesInMoves {
 
     private void forgetInACut(String table, int site) {
         note(site, "is CUT OFF as it promotes " + table);
-        store.replication().cutOff(site, true, true);
+        store.cutOff(site, true, true);
         for (int i = 0; i < 6; i++) {
             soon(() -> traffic.visit(table));
         }
         soon(() -> operators.cancelElsewhere(table, site));
         nemesis.later(ofSeconds(4).toNanos(), () -> {
-            if (store.forgetOwnFacts(site, table)) {
+            if (nemesis.storeFaults().forgetOwnFacts(site, table)) {
                 note(site, "FORGETS the facts of " + table + " that it alone had");
-                store.replication().loseHints();
             }
-            store.replication().cutOff(site, false, false);
-            store.replication().replayHints();
+            store.cutOff(site, false, false);
+            store.reconnect();
             isCut = false;
         });
     }

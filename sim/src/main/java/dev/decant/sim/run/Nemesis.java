@@ -13,13 +13,10 @@ import dev.decant.sim.machine.Clocks;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.machine.Trace;
-import dev.decant.sim.store.NodeLogs;
-import dev.decant.sim.store.Ring;
-import dev.decant.sim.store.Store;
+import dev.decant.sim.store.Backend;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The large faults. Each run has only some kinds, so that no kind hides the races of another. */
@@ -31,7 +28,8 @@ final class Nemesis {
     private final PurgeChecker purgeChecker;
     private final World world;
     private final SeededRandom random;
-    private final Store store;
+    private final Backend store;
+    private final StoreFaults storeFaults;
     private final Duration longest;
     private final long meanGapNanos;
     private final List<Runnable> kinds = new ArrayList<>();
@@ -43,29 +41,23 @@ final class Nemesis {
         this.deployment = deployment;
         world = deployment.world();
         random = world.random();
-        store = world.store();
+        store = world.backend();
         longest = ofSeconds(random.oneOf(3, 3, 15, 60));
         meanGapNanos = ofMillis(random.oneOf(1_000, 4_000, 15_000)).toNanos();
         // A lease cannot outlive both a sleep and a wall clock that steps back by just as much. The design says so.
         Runnable clockFault = random.<Runnable>oneOf(this::suspend, this::stepClock);
-        Stream<Runnable> gentle = Stream.of(
-                this::cutSite,
-                this::lag,
-                this::turnReads,
-                this::repairRing,
-                this::drift,
-                this::loseLogs,
-                this::trimLogs,
-                this::silenceLog);
-        Stream<Runnable> harsh = Stream.of(
-                clockFault,
-                this::pause,
-                this::crash,
-                this::stopGently,
-                this::isolate,
-                this::failRing,
-                this::replaceNode,
-                this::loseCatalog);
+        storeFaults = world.hasOwnStore()
+                ? new NodeFaults(this, world)
+                : new RingFaults(this, deployment, world.store(), random);
+        Stream<Runnable> gentle = Stream.<List<Runnable>>of(
+                        List.of(this::cutSite, this::lag),
+                        storeFaults.stirring(),
+                        List.of(this::drift),
+                        storeFaults.gentle())
+                .flatMap(List::stream);
+        Stream<Runnable> harsh = Stream.concat(
+                Stream.of(clockFault, this::pause, this::crash, this::stopGently, () -> isolate(anyMachine())),
+                storeFaults.harsh().stream());
         (onlyBetweenSites ? gentle : Stream.concat(gentle, harsh))
                 .filter(kind -> random.chance(0.5))
                 .forEach(kinds::add);
@@ -88,6 +80,13 @@ final class Nemesis {
             Clocks clocks = member.machine().clocks();
             clocks.stepWall(Math.max(0, furthestAheadMicros - clocks.aheadMicros()) * 1000);
         }
+        if (world.hasOwnStore()) {
+            world.nodes().setClocksAhead(furthestAheadMicros);
+        }
+    }
+
+    StoreFaults storeFaults() {
+        return storeFaults;
     }
 
     void strike() {
@@ -131,8 +130,7 @@ final class Nemesis {
         }
     }
 
-    private void isolate() {
-        Machine machine = anyMachine();
+    void isolate(Machine machine) {
         machine.setLink(random.oneOf(Machine.Link.MUTE, Machine.Link.DEAF));
         later(aWhile(), () -> machine.setLink(Machine.Link.UP));
     }
@@ -144,6 +142,10 @@ final class Nemesis {
     private void step(Machine machine, long step) {
         world.trace().note(machine, () -> "has its wall clock STEPPED by " + Trace.range(step));
         machine.clocks().stepWall(step);
+        noteClock(machine);
+    }
+
+    void noteClock(Machine machine) {
         furthestAheadMicros = Math.max(furthestAheadMicros, machine.clocks().aheadMicros());
         purgeChecker.clocksDisagree();
     }
@@ -157,110 +159,28 @@ final class Nemesis {
         boolean outward = random.chance(0.75);
         boolean inward = !outward || random.chance(0.67);
         note(site, "is CUT OFF" + (outward == inward ? "" : outward ? ", outward only" : ", inward only"));
-        store.replication().cutOff(site, outward, inward);
+        store.cutOff(site, outward, inward);
         later(aWhile(), () -> {
             note(site, "is connected again");
-            store.replication().cutOff(site, false, false);
-            store.replication().replayHints();
+            store.cutOff(site, false, false);
+            store.reconnect();
         });
     }
 
     private void lag() {
-        Ring ring = random.pick(store.rings());
+        String ring = anyRing();
         int site = anySite();
         long lag = random.between(ofSeconds(30), ofMinutes(10));
         note(site, "LAGS by " + Trace.range(lag) + " on ring " + ring);
-        ring.setLag(site, lag);
-        later(2 * aWhile(), () -> ring.setLag(site, 0));
+        store.setLag(ring, site, lag);
+        later(2 * aWhile(), () -> store.setLag(ring, site, 0));
     }
 
-    private void failRing() {
-        Ring ring = random.pick(store.rings());
-        int site = anySite();
-        Ring.Health health = random.oneOf(Ring.Health.DEAD, Ring.Health.FULL);
-        note(site, "has ring " + ring + " " + health);
-        ring.setHealth(site, health);
-        later(aWhile(), () -> {
-            note(site, "has ring " + ring + " back");
-            ring.setHealth(site, Ring.Health.UP);
-            store.replication().replayHints();
-        });
-    }
-
-    private void turnReads() {
-        int site = anySite();
-        note(site, "turns its reads to other replicas");
-        store.rings().forEach(ring -> ring.turnReads(site));
-    }
-
-    private void repairRing() {
-        Ring ring = random.pick(store.rings());
-        world.trace().note(ring, () -> "is REPAIRED by the store");
-        ring.repair();
-    }
-
-    private void replaceNode() {
-        Ring ring = random.pick(store.rings());
-        int site = anySite();
-        note(site, "loses a node of ring " + ring + ", and its hints");
-        ring.replaceNode(site, random.nextInt(3));
-        store.replication().loseHints();
-    }
-
-    /** What the protocol keeps in this site alone is gone. The catalog's nodes stay shut until every lease has lapsed. */
-    private void loseCatalog() {
-        Ring catalog = store.ring(Store.CATALOG);
-        if (!catalog.isOpenEverywhere() || random.chance(0.5)) {
-            return;
-        }
-        int site = anySite();
-        note(site, "LOSES ITS CATALOG'S DISKS");
-        Duration lease = deployment.shape().lease();
-        catalog.setShut(site, true);
-        store.loseSitePartitions(
-                site, name -> name.matches("roster|movers|bulletin.*|baselines#.*|proofs#.*|disks#.*"));
-        world.timeline().after(lease.plus(lease.dividedBy(5)).toNanos(), () -> catalog.setShut(site, false));
-    }
-
-    /** One node restarts uncleanly, or a whole site does. */
-    private void loseLogs() {
-        Ring ring = random.pick(store.rings());
-        int site = anySite();
-        for (int node : someNodes()) {
-            note(site, "loses the change log of node " + node + " of ring " + ring);
-            ring.logs().restartNode(site, node);
-        }
-    }
-
-    private void trimLogs() {
-        Ring ring = random.pick(store.rings());
-        int site = anySite();
-        for (int node : someNodes()) {
-            note(site, "overflows the change log of node " + node + " of ring " + ring);
-            ring.logs().trim(site, node);
-        }
-    }
-
-    private void silenceLog() {
-        Ring ring = random.pick(store.rings());
-        int site = anySite();
-        int node = random.nextInt(NodeLogs.NODES_PER_SITE);
-        note(site, "cannot read the change log of node " + node + " of ring " + ring);
-        ring.logs().setSilent(site, node, true);
-        later(aWhile(), () -> ring.logs().setSilent(site, node, false));
-    }
-
-    private int[] someNodes() {
-        return random.chance(0.5)
-                ? new int[] {random.nextInt(NodeLogs.NODES_PER_SITE)}
-                : IntStream.range(0, NodeLogs.NODES_PER_SITE).toArray();
-    }
-
-    private long skew() {
+    long skew() {
         return random.oneOf(-1, 1) * random.between(ofMillis(10), Duration.ofDays(2));
     }
 
-    private long aWhile() {
+    long aWhile() {
         return random.between(longest.dividedBy(30), longest);
     }
 
@@ -268,11 +188,15 @@ final class Nemesis {
         return random.pick(deployment.members()).machine();
     }
 
-    private int anySite() {
+    String anyRing() {
+        return random.pick(store.ringNames());
+    }
+
+    int anySite() {
         return random.nextInt(world.sites().size());
     }
 
-    private void note(int site, String what) {
+    void note(int site, String what) {
         world.trace().note(world.sites().get(site), () -> what);
     }
 

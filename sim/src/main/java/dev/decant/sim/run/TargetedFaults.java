@@ -8,13 +8,11 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
-import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.FaultInjector;
-import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,12 +98,12 @@ final class TargetedFaults implements FaultInjector {
             call.caller().pause(random.between(Duration.ofSeconds(2), LATEST_WRITE));
             return Optional.of(random.oneOf(CallOutcome.HELD, CallOutcome.SMOOTH));
         }
-        boolean isAboutATable = call.target() instanceof Storage
-                || !InvariantChecker.tableOf(call).isEmpty();
+        boolean isAboutATable =
+                call.target() instanceof Storage || !call.table().isEmpty();
         if (isAboutATable && random.chance(slowCalls)) {
-            if (!world.store().hasParked()) {
+            if (!world.backend().hasParked()) {
                 world.timeline()
-                        .after(random.between(Duration.ofMillis(300), SLOWEST_CALL), world.store()::releaseParked);
+                        .after(random.between(Duration.ofMillis(300), SLOWEST_CALL), world.backend()::releaseParked);
             }
             return Optional.of(random.oneOf(CallOutcome.PARKED, CallOutcome.ANSWER_PARKED));
         }
@@ -115,14 +113,13 @@ final class TargetedFaults implements FaultInjector {
         if (call.target() instanceof Storage) {
             return outcomeOfRows(call);
         }
-        List<Fact.Reached> steps =
-                ghostSteps + ghostOrders + stepPauses > 0 ? InvariantChecker.stepsIn(call) : List.of();
+        List<Fact.Reached> steps = ghostSteps + ghostOrders + stepPauses > 0 ? call.steps() : List.of();
         if (steps.isEmpty()) {
             return Optional.empty();
         }
         Fact.Reached first = steps.get(0);
         if (first.step() == step && random.chance(ghostSteps)) {
-            spring(InvariantChecker.tableOf(call));
+            spring(call.table());
             return Optional.of(random.oneOf(CallOutcome.GHOST, CallOutcome.GHOST, CallOutcome.SCATTERED));
         }
         if (first.order().kind() != Order.Kind.MOVE && random.chance(stepPauses)) {
@@ -140,18 +137,16 @@ final class TargetedFaults implements FaultInjector {
         if (call.target() instanceof String partition && partition.startsWith("batch")) {
             return call.verb() == Call.Verb.WRITE || partition.contains("/");
         }
-        return InvariantChecker.stepsIn(call).stream()
+        return call.steps().stream()
                 .anyMatch(fact -> fact.step() == Step.QUEUED
                         && !fact.order().terms().batch().isEmpty());
     }
 
     /** A cancel or a replacement is held between its decision and its write, while ghosts surface and others act. */
     private void lieInWait(Call call) {
-        String table = InvariantChecker.tableOf(call);
+        String table = call.table();
         call.caller().pause(window.toNanos() * 2);
-        soon(
-                0.5,
-                () -> world.store().ring(Store.CATALOG).turnReads(call.caller().site()));
+        soon(0.5, () -> world.backend().stirCatalog(call.caller().site()));
         for (int visit = 0; visit < 4; visit++) {
             soon(1, () -> traffic.visit(table));
             soon(0.5, () -> operators.move(table));
@@ -162,9 +157,9 @@ final class TargetedFaults implements FaultInjector {
         if (call.verb() == Call.Verb.WRITE && isJammed(call.caller())) {
             return Optional.of(CallOutcome.PARKED);
         }
-        if (call.verb() == Call.Verb.WRITE && !world.store().hasParked() && random.chance(lateWrites)) {
+        if (call.verb() == Call.Verb.WRITE && !world.backend().hasParked() && random.chance(lateWrites)) {
             // Long enough for its storage to be purged meanwhile.
-            world.timeline().after(random.between(SLOWEST_CALL, LATEST_WRITE), world.store()::releaseParked);
+            world.timeline().after(random.between(SLOWEST_CALL, LATEST_WRITE), world.backend()::releaseParked);
             return Optional.of(CallOutcome.PARKED);
         }
         if (random.chance(rowPauses)) {
@@ -182,12 +177,12 @@ final class TargetedFaults implements FaultInjector {
      * go above the rows that have come.
      */
     private boolean isJammed(Machine caller) {
-        if (!world.store().hasParked()) {
+        if (!world.backend().hasParked()) {
             jammed.clear();
         }
         if (jammed.isEmpty() && random.chance(jams) && isFarAhead(caller)) {
             jammed.add(caller);
-            world.timeline().after(LATEST_WRITE.toNanos(), world.store()::releaseParked);
+            world.timeline().after(LATEST_WRITE.toNanos(), world.backend()::releaseParked);
         }
         return jammed.contains(caller);
     }

@@ -8,7 +8,6 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.machine.Machine;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class StoreConnection {
     private static final long FASTEST_NANOS = 200_000;
     private static final long JITTER_NANOS = 2_000_000;
-    private static final Duration SHORTEST_PAUSE = Duration.ofMillis(2);
 
     final Store store;
     final Machine machine;
@@ -62,7 +60,7 @@ public final class StoreConnection {
 
     /** Carries a call to the ring, where the work must end it. */
     <T> CompletableFuture<T> send(Call call, Ring ring, Consumer<CallInFlight<T>> work) {
-        CallInFlight<T> exchange = new CallInFlight<>(store, call, ring, outcomeOf(call));
+        CallInFlight<T> exchange = new CallInFlight<>(store, call, ring, store.outcomeOf(call));
         Runnable arrive = () -> {
             if (exchange.outcome() == CallOutcome.REFUSED || ring.health(site) == Ring.Health.DEAD) {
                 exchange.fail("did not answer");
@@ -77,26 +75,6 @@ public final class StoreConnection {
             default -> store.timeline.after(travel, arrive);
         }
         return exchange.future();
-    }
-
-    private CallOutcome outcomeOf(Call call) {
-        if (machine.link() != Machine.Link.UP) {
-            return machine.link() == Machine.Link.MUTE ? CallOutcome.REFUSED : CallOutcome.UNANSWERED;
-        }
-        return store.faultInjector().outcomeOf(call).orElseGet(this::outcomeByFaultRates);
-    }
-
-    private CallOutcome outcomeByFaultRates() {
-        FaultRates faultRates = store.faultRates();
-        if (store.random.chance(faultRates.pauses())) {
-            machine.pause(store.random.between(SHORTEST_PAUSE, faultRates.longestPause()));
-            return store.random.oneOf(CallOutcome.HELD, CallOutcome.SMOOTH);
-        }
-        if (store.random.chance(faultRates.failures())) {
-            return store.random.oneOf(
-                    CallOutcome.REFUSED, CallOutcome.UNANSWERED, CallOutcome.GHOST, CallOutcome.SCATTERED);
-        }
-        return store.random.chance(faultRates.ragged()) ? CallOutcome.RAGGED : CallOutcome.SMOOTH;
     }
 
     /** A write of several parts, each of which lands by itself. */

@@ -2,13 +2,13 @@ package dev.decant.sim.story;
 
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.SimulatedProcess;
-import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.FaultInjector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Calls that a story lies in wait for: {@code trap WHO VERB WHAT OUTCOME [always]}. */
 final class CallTraps implements FaultInjector {
@@ -26,14 +26,21 @@ final class CallTraps implements FaultInjector {
 
     private final StoryWorld stage;
     private final List<Trap> traps = new ArrayList<>();
+    private BooleanSupplier last = () -> false;
 
     CallTraps(StoryWorld stage) {
         this.stage = stage;
     }
 
     void set(StoryCommand words) {
-        traps.add(new Trap(
-                words, StoryWorld.matching(words.word(1), stage.deployment().members())));
+        Trap trap = new Trap(
+                words, StoryWorld.matching(words.word(1), stage.deployment().members()));
+        traps.add(trap);
+        awaitNext(trap.unsprung::isEmpty);
+    }
+
+    void awaitNext(BooleanSupplier isSprung) {
+        last = isSprung;
     }
 
     void clear() {
@@ -42,7 +49,7 @@ final class CallTraps implements FaultInjector {
 
     /** Whether the last trap has caught each process that it was set for. */
     boolean isLastSprung() {
-        return traps.get(traps.size() - 1).unsprung.isEmpty();
+        return last.getAsBoolean();
     }
 
     @Override
@@ -72,7 +79,6 @@ final class CallTraps implements FaultInjector {
         }
         // Notifications lie in the facts' group, and stories tell the two apart.
         return call.target().toString().replace("facts#!", "").startsWith(what)
-                || InvariantChecker.stepsIn(call).stream()
-                        .anyMatch(fact -> fact.step().toString().equals(what));
+                || call.steps().stream().anyMatch(fact -> fact.step().toString().equals(what));
     }
 }

@@ -36,6 +36,7 @@ public final class Story {
     private World world;
     private Requests requests;
     private CallTraps traps;
+    private Faults faults;
     private RecoveryChecks ending;
 
     @SuppressWarnings("NullAway.Init") // the story's first line sets the stage
@@ -78,8 +79,10 @@ public final class Story {
         world = stage.world();
         requests = new Requests(stage);
         traps = new CallTraps(stage);
+        faults = new Faults(
+                stage, traps, world.hasOwnStore() ? new NodeCommands(stage, traps)::run : new RingCommands(stage)::run);
         ending = new RecoveryChecks(stage.invariantChecker(), stage.client(), stage.purgeChecker());
-        world.store().setFaultInjector(traps);
+        world.backend().setFaultInjector(traps);
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
         }
@@ -88,7 +91,7 @@ public final class Story {
 
     private void act(StoryCommand words) {
         if (!Requests.VERBS.contains(words.verb())) {
-            new Faults(stage, traps).run(words);
+            faults.run(words);
         } else if (words.has("&")) {
             background.add(requests.run(words));
         } else {
@@ -104,6 +107,7 @@ public final class Story {
                 long before = timesSeen(words.word(2));
                 awaitCue(() -> timesSeen(words.word(2)) > before);
             }
+            case "nodes" -> ending.eventually("P4", world.nodes()::unready);
             case "table" -> ending.eventually("P4", this::unready);
             case "agreement" -> ending.eventually("P3", ending::disagreement);
             default -> ending.eventually("P4", () -> shortOf(words));
@@ -136,6 +140,9 @@ public final class Story {
     }
 
     private void end() {
+        if (world.hasOwnStore()) {
+            faults.run(StoryCommand.of("unwire"));
+        }
         ending.heal();
         Optional<Storage> primary = requireNonNull(ending.run().get(StoryWorld.TABLE));
         say("every promise held; the table "

@@ -9,7 +9,10 @@ import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.check.PurgeChecker;
+import dev.decant.sim.nodes.OwnStore;
 import dev.decant.sim.store.FaultRates;
+import dev.decant.store.format.Group;
+import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +34,15 @@ record StoryWorld(
         }
     }
 
+    private record NodeLimits(long logBytes, int leastFileBytes) implements StoreLimits {}
+
     static StoryWorld of(long seed, StoryCommand deploy) {
         boolean bulk = deploy.has("bulk");
-        World world = new World(seed, List.of(deploy.word(1).split(",")), Map.of("hot", bulk, "cold", bulk));
-        world.store().setFaultRates(FaultRates.NONE.withPageBytes(deploy.number("page-bytes", Integer.MAX_VALUE)));
+        List<String> sites = List.of(deploy.word(1).split(","));
+        World world = deploy.has("own")
+                ? founded(seed, sites, deploy)
+                : new World(seed, sites, Map.of("hot", bulk, "cold", bulk));
+        world.backend().setFaultRates(FaultRates.NONE.withPageBytes(deploy.number("page-bytes", Integer.MAX_VALUE)));
         Limits limits = new StoryLimits(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
                 deploy.duration("round-rest", Limits.STANDARD.roundRest()),
@@ -48,9 +56,22 @@ record StoryWorld(
                 world, deployment, invariantChecker, new Client(invariantChecker), new PurgeChecker(deployment));
     }
 
+    private static World founded(long seed, List<String> sites, StoryCommand deploy) {
+        NodeLimits limits = new NodeLimits(
+                deploy.number("log-bytes", Integer.MAX_VALUE),
+                deploy.number("file-bytes", StoreLimits.STANDARD.leastFileBytes()));
+        World world = new World(seed, sites, OwnStore.Shape.of(Group.FULL_SEATS, limits));
+        world.found();
+        return world;
+    }
+
+    static Pattern patternOf(String names) {
+        return Pattern.compile(names.replace("*", ".*").replace(',', '|'));
+    }
+
     /** Names with commas between, in which a star stands for anything. */
     static <M> List<M> matching(String names, List<M> members) {
-        Pattern pattern = Pattern.compile(names.replace("*", ".*").replace(',', '|'));
+        Pattern pattern = patternOf(names);
         List<M> found = members.stream()
                 .filter(member -> pattern.matcher(member.toString()).matches())
                 .toList();

@@ -35,7 +35,6 @@ import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
-import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
@@ -692,7 +691,7 @@ class BatchTest {
     }
 
     private static boolean ordersACancel(Call call) {
-        return InvariantChecker.stepsIn(call).stream().anyMatch(it -> it.order().kind() == Order.Kind.CANCEL);
+        return call.steps().stream().anyMatch(it -> it.order().kind() == Order.Kind.CANCEL);
     }
 
     /** Its clock is ahead, so its order outranks that of its successor. */
@@ -703,7 +702,7 @@ class BatchTest {
         Machine driver =
                 applyAndFindDriver("batch b\nt0 placement=cold retain=0s hold=true\nt1 placement=cold hold=true");
         driver.clocks().stepWall(Duration.ofHours(1).toNanos());
-        pauseAt(driver, call -> !InvariantChecker.stepsIn(call).isEmpty());
+        pauseAt(driver, call -> !call.steps().isEmpty());
         await(() -> steps.stream().filter("consistent"::equals).count() >= 2);
         world.runFor(Duration.ofSeconds(5));
         if (!everySiteKnows) {
@@ -865,10 +864,7 @@ class BatchTest {
         start(1);
         Machine driver = applyAndFindDriver(held());
         world.runFor(Duration.ofSeconds(10));
-        pauseAt(
-                driver,
-                call -> call.verb() == Call.Verb.WRITE
-                        && !InvariantChecker.tableOf(call).isEmpty());
+        pauseAt(driver, call -> call.verb() == Call.Verb.WRITE && !call.table().isEmpty());
         ask(EAST, server -> server.batches().pause("b"));
         await(() -> !driver.isRunning());
         ask(EAST, server -> server.batches().resume("b"));
@@ -886,7 +882,7 @@ class BatchTest {
         start(1);
         world.store()
                 .setFaultInjector(call -> Optional.of(CallOutcome.GHOST)
-                        .filter(it -> !InvariantChecker.stepsIn(call).isEmpty()));
+                        .filter(it -> !call.steps().isEmpty()));
         apply(EAST, "batch b\nt0 placement=cold retain=0s");
         world.runFor(Duration.ofSeconds(3));
         ask(EAST, server -> server.plans().placements().close("cold"));
@@ -947,7 +943,7 @@ class BatchTest {
                 .setFaultInjector(
                         call -> Optional.of(call.verb() == Call.Verb.WRITE ? CallOutcome.SKIMPED : CallOutcome.REFUSED)
                                 .filter(it -> call.verb() != Call.Verb.READ
-                                        && !InvariantChecker.tableOf(call).isEmpty()));
+                                        && !call.table().isEmpty()));
         ask(WEST, server -> server.batches().cancel("b"));
         world.runFor(Duration.ofSeconds(3));
         loseWest();

@@ -16,7 +16,7 @@ import java.util.Optional;
  * keys, after the partition's erasures of ranges. A row's stamp is its timestamp. An erasure of one key is a row of that key,
  * which outranks a value of the same stamp. Every row says when it ends, and each replica forgets it then.
  */
-final class Lines {
+public final class Lines {
     static final Call<Read, Page> READ =
             new Call<>(40, "read-lines", Call.Callee.VOTER, Network.Lane.CLIENT, Read.class, Page.class);
     static final long FOR_EVER = Long.MAX_VALUE;
@@ -39,7 +39,7 @@ final class Lines {
 
     private Lines() {}
 
-    static Key start(String partition) {
+    public static Key start(String partition) {
         return new Key(Key.of(partition).hash(), partition + '\0');
     }
 
@@ -58,15 +58,15 @@ final class Lines {
         return Row.line(key, new Version(stamp, ERASURE_TAG), new byte[0], endMicros);
     }
 
-    static boolean isValue(Row row) {
+    public static boolean isValue(Row row) {
         return row.version().tag() == VALUE_TAG;
     }
 
-    static String partitionOf(Key key) {
+    public static String partitionOf(Key key) {
         return key.text().substring(0, key.text().indexOf('\0'));
     }
 
-    static MetadataRow toMetadata(Row row) {
+    public static MetadataRow toMetadata(Row row) {
         return new MetadataRow(nameOf(row), row.micros(), row.lineValue());
     }
 

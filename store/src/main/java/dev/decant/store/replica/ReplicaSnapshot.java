@@ -1,13 +1,17 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.Workers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -36,6 +40,19 @@ public interface ReplicaSnapshot extends AutoCloseable {
                 .get(shard, key)
                 .filter(it -> it.logged() == StoredRow.Logged.NOW)
                 .isPresent();
+    }
+
+    /** The rows that such a folder has of some of a shard's hashes. */
+    static List<Row> rowsOf(DiskSnapshot disk, Shard shard, HashRange range) {
+        RowView view = new RowView(disk, Unavailable::new);
+        List<Row> rows = new ArrayList<>();
+        view.scan(shard, Key.first(range.from()), range.to(), (key, value) -> rows.add(view.row(shard, key, value)));
+        return rows;
+    }
+
+    /** The shard's record, if that is what this entry of {@link Disk.Column#STATE} is. */
+    static Optional<ShardRecord> recordIn(byte[] key, byte[] value) {
+        return key[0] == Layout.SHARD_RECORD ? Optional.of(Tagged.decode(ShardRecord.class, value)) : Optional.empty();
     }
 
     LogVector vector();

@@ -1,0 +1,101 @@
+package dev.decant.sim.check;
+
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
+import dev.decant.sim.World;
+import dev.decant.sim.nodes.Trio;
+import dev.decant.sim.nodes.Trios;
+import dev.decant.sim.store.Call;
+import dev.decant.store.format.Shard;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What is no longer owed once two of a site's three replicas have lost their disks. The site still owes its readers what one
+ * of its disks has, and what a quorum of another site has logged. If it lost only a mirror or a retained copy, it owes all.
+ */
+final class Excuses implements Trios.Listener {
+    private record Reader(String table, int incarnation, int site) {}
+
+    private final InvariantChecker checker;
+    private final World world;
+    private final Map<String, Map<OrderRank, Storage>> promoted = new TreeMap<>();
+    private final Map<Reader, OrderRank> switched = new HashMap<>();
+    private final Map<String, Long> excesses = new HashMap<>();
+
+    Excuses(InvariantChecker checker, World world) {
+        this.checker = checker;
+        this.world = world;
+        if (world.hasOwnStore()) {
+            world.nodes().trios().listen(this);
+            world.backend().onWrite(this::sent);
+            world.backend().onStored(this::stored);
+        }
+    }
+
+    /** How often a group with one of the table's storages has been found beyond the limit. */
+    long excessesOf(String table) {
+        return excesses.getOrDefault(table, 0L);
+    }
+
+    @Override
+    public void isBeyondTheLimit(Trio trio) {
+        for (Storage storage : world.backend().storages()) {
+            if (storage.runs().stream().anyMatch(run -> run.group() == trio.group())) {
+                excesses.merge(checker.ownerOf(storage).table(), 1L, Long::sum);
+            }
+        }
+        promoted.forEach((table, targets) -> targets.forEach((rank, storage) -> {
+            OrderRank last = switched.get(new Reader(table, rank.incarnation(), trio.site()));
+            boolean isReliedOn = last == null || !last.isAbove(rank);
+            if (isReliedOn && storage.runs().stream().anyMatch(run -> run.group() == trio.group())) {
+                checker.history(table).excuse(trio.site(), rank.incarnation(), key -> owed(trio, storage, key));
+            }
+        }));
+    }
+
+    /** A retired site has nobody to catch up from, and two that lost their disks may both have forgotten a replacement. */
+    private Version owed(Trio trio, Storage storage, Key key) {
+        Shard shard = Shard.of(storage, key.hash());
+        if (shard.group() != trio.group()) {
+            return VersionFloors.EVERYTHING;
+        }
+        return world.backend().isFenced(trio.site()) || trio.members().size() > trio.seats()
+                ? VersionFloors.NOTHING
+                : world.nodes().trios().owed(trio, shard, key).orElse(VersionFloors.NOTHING);
+    }
+
+    private void sent(Call call) {
+        for (Fact.Reached step : call.steps()) {
+            if (step.step() == Step.PROMOTED) {
+                step.order()
+                        .target()
+                        .ifPresent(target -> promoted.computeIfAbsent(call.table(), it -> new TreeMap<>())
+                                .put(step.rank(), target));
+            }
+        }
+    }
+
+    private void stored(Call call) {
+        for (Fact fact : call.facts(Fact.class)) {
+            String site = fact instanceof Fact.Switched it
+                    ? it.site()
+                    : fact instanceof Fact.Confirmed it && it.step() == Step.PROMOTED ? it.site() : "";
+            if (site.equals(world.sites().get(call.caller().site()))
+                    && promoted.getOrDefault(call.table(), Map.of()).containsKey(fact.rank())) {
+                switched.merge(
+                        new Reader(
+                                call.table(),
+                                fact.rank().incarnation(),
+                                call.caller().site()),
+                        fact.rank(),
+                        (one, other) -> one.isAbove(other) ? one : other);
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.decant.sim.nodes;
+
+import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Row;
+import dev.decant.sim.store.Backend;
+import dev.decant.store.catalog.Lines;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A site loses every disk of its catalog: all that it keeps for itself, and the steps and confirmations that no other site has
+ * yet. It never loses a whole order, a retirement or a placement, as no check could then say what its operators are owed.
+ */
+public record CatalogLoss(OwnStore store) {
+    private static final Shard SHARED = Shard.ofCatalog(Group.CATALOG);
+    private static final String FACTS = Catalog.partitionOf("").name();
+
+    /** Says whether it did. The nodes are then down. */
+    public boolean strike(int site) {
+        List<Trio> others = IntStream.range(0, store.sites().size())
+                .filter(it -> it != site)
+                .mapToObj(it -> store.trios().of(Group.CATALOG, it))
+                .toList();
+        if (others.isEmpty()
+                || store.isFenced(site)
+                || others.stream().anyMatch(it -> it.isBroken() || store.isFenced(it.site()))) {
+            return false;
+        }
+        Map<Boolean, List<Row>> bySafety = store.trios().of(Group.CATALOG, site).visible(SHARED, HashRange.ALL).stream()
+                .filter(Lines::isValue)
+                .collect(Collectors.partitioningBy(row -> others.stream()
+                        .allMatch(it -> it.assured(SHARED, row.key())
+                                .filter(kept ->
+                                        !row.isNewerThan(kept) || row.version().equals(kept.version()))
+                                .isPresent())));
+        List<Row> safe = bySafety.getOrDefault(true, List.of());
+        List<Row> doomed = bySafety.getOrDefault(false, List.of());
+        if (!doomed.stream().allMatch(row -> mayGo(row, safe))) {
+            return false;
+        }
+        store.trace().note(store.sites().get(site), () -> "LOSES ITS CATALOG'S DISKS");
+        store.nodesOf(Backend.CATALOG, site).forEach(SimulatedNode::empty);
+        doomed.stream()
+                .map(CatalogLoss::tableOf)
+                .filter(table -> !table.isEmpty())
+                .distinct()
+                .forEach(table -> store.factsLost(table, factsOf(table, safe)));
+        return true;
+    }
+
+    private static boolean mayGo(Row row, List<Row> safe) {
+        if (tableOf(row).isEmpty()) {
+            String partition = Lines.partitionOf(row.key());
+            return partition.startsWith(FACTS) || partition.equals(RepairWatermark.PARTITION.name());
+        }
+        OrderRank rank = Fact.of(Lines.toMetadata(row)).rank();
+        return factsOf(tableOf(row), safe).stream()
+                .anyMatch(it -> it instanceof Fact.Reached && it.rank().equals(rank));
+    }
+
+    private static List<Fact> factsOf(String table, List<Row> rows) {
+        return rows.stream()
+                .filter(row -> tableOf(row).equals(table))
+                .map(row -> Fact.of(Lines.toMetadata(row)))
+                .toList();
+    }
+
+    /** Notifications lie beside the facts, under a name that no table has. */
+    private static String tableOf(Row row) {
+        String partition = Lines.partitionOf(row.key());
+        return partition.startsWith(FACTS) && !partition.startsWith(FACTS + "!")
+                ? partition.substring(FACTS.length())
+                : "";
+    }
+}

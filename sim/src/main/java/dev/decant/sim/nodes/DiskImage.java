@@ -1,0 +1,99 @@
+package dev.decant.sim.nodes;
+
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.replica.ReplicaSnapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * All that a folder holds at one moment.
+ *
+ * @param syncs how many writes have made it, as RocksDB's sequence number counts them
+ */
+public record DiskImage(ByteTree rows, ByteTree log, ByteTree state, long syncs) implements DiskSnapshot {
+    public static final DiskImage EMPTY = new DiskImage(ByteTree.EMPTY, ByteTree.EMPTY, ByteTree.EMPTY, 0);
+
+    /** Sorts after every key. */
+    static final byte[] END = HexFormat.of().parseHex("ff".repeat(32));
+
+    DiskImage after(List<DiskBatch.Change> changes) {
+        DiskImage image = new DiskImage(rows, log, state, syncs + 1);
+        for (DiskBatch.Change change : changes) {
+            if (change instanceof DiskBatch.Put it) {
+                image = image.with(it.column(), tree -> tree.put(it.key(), it.value()));
+            } else if (change instanceof DiskBatch.Delete it) {
+                image = image.with(
+                        it.column(), tree -> tree.without(it.key(), Arrays.copyOf(it.key(), it.key().length + 1)));
+            } else if (change instanceof DiskBatch.DeleteRange it) {
+                image = image.with(it.column(), tree -> tree.without(it.from(), it.to()));
+            }
+        }
+        return image;
+    }
+
+    /** A bare claim is no row to a client. */
+    public Optional<Row> row(Shard shard, Key key) {
+        return ReplicaSnapshot.rowOf(this, shard, key).filter(row -> row.micros() >= 0);
+    }
+
+    Optional<Row> loggedRow(Shard shard, Key key) {
+        return row(shard, key).filter(row -> ReplicaSnapshot.isLogged(this, shard, key));
+    }
+
+    public List<Row> rows(Shard shard, HashRange range) {
+        return ReplicaSnapshot.rowsOf(this, shard, range).stream()
+                .filter(row -> row.micros() >= 0)
+                .toList();
+    }
+
+    /** All that it has heard of. */
+    public List<ShardRecord> shards() {
+        List<ShardRecord> records = new ArrayList<>();
+        state.scan(new byte[0], END, (key, value) -> {
+            ReplicaSnapshot.recordIn(key, value).ifPresent(records::add);
+            return true;
+        });
+        return records;
+    }
+
+    private DiskImage with(Disk.Column column, UnaryOperator<ByteTree> change) {
+        return switch (column) {
+            case ROWS -> new DiskImage(change.apply(rows), log, state, syncs);
+            case LOG -> new DiskImage(rows, change.apply(log), state, syncs);
+            case STATE -> new DiskImage(rows, log, change.apply(state), syncs);
+        };
+    }
+
+    private ByteTree tree(Disk.Column column) {
+        return switch (column) {
+            case ROWS -> rows;
+            case LOG -> log;
+            case STATE -> state;
+        };
+    }
+
+    @Override
+    public Optional<byte[]> get(Disk.Column column, byte[] key) {
+        return tree(column).get(key);
+    }
+
+    @Override
+    public void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        tree(column).scan(from, to, visitor);
+    }
+
+    @Override
+    public void close() {}
+}

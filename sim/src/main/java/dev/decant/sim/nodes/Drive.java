@@ -1,0 +1,208 @@
+package dev.decant.sim.nodes;
+
+import dev.decant.sim.store.Backend;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.Disks;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One machine's disk, through all the runs of its node. */
+public final class Drive {
+    /** Hears of every change of a folder. */
+    public interface Watcher {
+        /** It has been opened, or its proof has been changed. */
+        default void mayVoteAnew(Folder folder) {}
+
+        default void synced(Folder folder) {}
+
+        default void changed(Folder folder, ShardRecord now, DiskImage before) {}
+
+        /** By its own node. */
+        default void thrownAway(Folder folder, DiskImage before) {}
+
+        /** A fault is about to take something that was synced. */
+        default void losing(Folder folder) {}
+
+        default void lost(Folder folder) {}
+    }
+
+    /** The whole drive at one moment. */
+    public record Copy(Optional<byte[]> note, Map<ReplicaId, DiskImage> folders) {
+        public static final Copy EMPTY = new Copy(Optional.empty(), Map.of());
+    }
+
+    private static final long SYNC_NANOS = 500_000;
+    private static final long BYTES = 1L << 40;
+
+    final Backend backend;
+    final Watcher watcher;
+    private final String name;
+    private final Map<ReplicaId, Folder> folders = new TreeMap<>();
+    private final Deque<byte[]> unsyncedNotes = new ArrayDeque<>();
+    private Optional<byte[]> note = Optional.empty();
+    private boolean isFull;
+    private long slowNanos;
+
+    public Drive(Backend backend, String name, Watcher watcher) {
+        this.backend = backend;
+        this.name = name;
+        this.watcher = watcher;
+    }
+
+    public List<Folder> folders() {
+        return List.copyOf(folders.values());
+    }
+
+    public boolean isFull() {
+        return isFull;
+    }
+
+    public void setFull(boolean full) {
+        isFull = full;
+    }
+
+    /** Each sync, and each read that misses the cache, takes up to this much longer. */
+    public void setSlow(long nanos) {
+        slowNanos = nanos;
+    }
+
+    public Copy copy() {
+        Map<ReplicaId, DiskImage> images = new TreeMap<>();
+        folders.forEach((replica, folder) -> images.put(replica, folder.image()));
+        return new Copy(note, images);
+    }
+
+    /** Only while no process runs on it. The proofs stay, unless the machine is also rebooted. */
+    public void putBack(Copy copy) {
+        note = copy.note;
+        for (Folder folder : folders.values()) {
+            folder.isDamaged = false;
+            folder.replace(copy.folders.getOrDefault(folder.replica(), DiskImage.EMPTY));
+        }
+    }
+
+    /** The process is gone. Of what it had not synced, any beginning is kept. */
+    public void crash() {
+        for (Folder folder : folders.values()) {
+            if (folder.opening != null) {
+                folder.opening.keepSomeUnsynced();
+                folder.opening = null;
+            }
+        }
+        while (!unsyncedNotes.isEmpty() && backend.random().chance(0.5)) {
+            note = Optional.of(unsyncedNotes.remove());
+        }
+        unsyncedNotes.clear();
+    }
+
+    /** A real node reads all its files sooner or later. */
+    void findDamage() {
+        for (Folder folder : folders.values()) {
+            if (folder.isDamaged && folder.opening != null) {
+                folder.opening.notice();
+            }
+        }
+    }
+
+    public void loseProofs() {
+        folders.values().forEach(folder -> folder.proof = null);
+    }
+
+    /** For one run of a process. */
+    public Disks mount(SimulatedWorkers workers) {
+        return new Mount(workers);
+    }
+
+    long latency() {
+        return backend.random().nextLong(SYNC_NANOS + slowNanos) + backend.hitch();
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    private final class Mount implements Disks {
+        private final SimulatedWorkers workers;
+        private final Optional<byte[]> noteAtStart = note;
+
+        Mount(SimulatedWorkers workers) {
+            this.workers = workers;
+        }
+
+        @Override
+        public CompletableFuture<Disk> open(
+                long cluster, ReplicaId replica, boolean cold, Consumer<DiskFailure> onFailure) {
+            return soon().thenApply(ready -> {
+                Folder folder = closed(folders.computeIfAbsent(replica, it -> new Folder(cluster, it, Drive.this)));
+                if (folder.cluster != cluster) {
+                    throw folder.failure(DiskFailure.Kind.FOREIGN, "belongs to another cluster");
+                } else if (folder.isDamaged) {
+                    throw folder.failure(DiskFailure.Kind.DAMAGED, "is damaged");
+                } else if (isFull && backend.random().chance(0.5)) {
+                    throw folder.failure(DiskFailure.Kind.PASSING, "is on a full disk");
+                }
+                folder.opening = new SimulatedDisk(Drive.this, folder, workers, onFailure);
+                watcher.mayVoteAnew(folder);
+                return folder.opening;
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> setAside(ReplicaId replica) {
+            return delete(replica);
+        }
+
+        /** The node does this of its own will, so the watcher hears of no fault that would excuse it. */
+        @Override
+        public CompletableFuture<Void> delete(ReplicaId replica) {
+            return soon().thenRun(() ->
+                    Optional.ofNullable(folders.get(replica)).map(this::closed).ifPresent(Folder::clear));
+        }
+
+        @Override
+        public Optional<byte[]> note() {
+            return noteAtStart;
+        }
+
+        @Override
+        public CompletableFuture<Void> keepNote(byte[] newNote) {
+            unsyncedNotes.add(newNote);
+            return soon().thenRun(() -> {
+                if (isFull) {
+                    throw new DiskFailure(DiskFailure.Kind.PASSING, "the disk is full", null);
+                }
+                while (unsyncedNotes.contains(newNote)) {
+                    note = Optional.of(unsyncedNotes.remove());
+                }
+            });
+        }
+
+        @Override
+        public Space space() {
+            return isFull ? new Space(BYTES, 0) : new Space(0, BYTES);
+        }
+
+        private Folder closed(Folder folder) {
+            if (folder.opening != null) {
+                throw folder.failure(DiskFailure.Kind.FOREIGN, "is locked");
+            }
+            return folder;
+        }
+
+        private CompletableFuture<Void> soon() {
+            CompletableFuture<Void> turn = new CompletableFuture<>();
+            workers.later(latency(), () -> turn.complete(null));
+            return turn;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package dev.decant.sim.nodes;
+
+import dev.decant.store.format.Group;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.replica.ReplicaSnapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's files, and its proof in the machine's memory. Both outlive the process. */
+public final class Folder {
+    record Proof(byte[] note, long syncs) {}
+
+    final long cluster;
+
+    @Nullable
+    Proof proof;
+
+    @Nullable
+    SimulatedDisk opening;
+
+    boolean isDamaged;
+    private final ReplicaId replica;
+    private final Drive drive;
+    private final Map<Shard, ShardState> states = new HashMap<>();
+    private DiskImage image = DiskImage.EMPTY;
+
+    Folder(long cluster, ReplicaId replica, Drive drive) {
+        this.cluster = cluster;
+        this.replica = replica;
+        this.drive = drive;
+    }
+
+    public ReplicaId replica() {
+        return replica;
+    }
+
+    Drive drive() {
+        return drive;
+    }
+
+    /** What is synced. */
+    public DiskImage image() {
+        return image;
+    }
+
+    /** Nothing can be read of it any more. The process may notice at once, or only with its next call. */
+    public void damage(boolean isNoticed) {
+        isDamaged = true;
+        replace(DiskImage.EMPTY);
+        if (opening != null && isNoticed) {
+            opening.notice();
+        }
+    }
+
+    /** Behind the back of its replica. */
+    public void replace(DiskImage other) {
+        if (!image.equals(other)) {
+            drive.watcher.losing(this);
+            image = other;
+            states.clear();
+            other.shards().forEach(it -> states.put(it.shard(), it.state()));
+            drive.watcher.lost(this);
+        }
+    }
+
+    public ShardState stateOf(Shard shard) {
+        return Group.isCatalog(shard.group()) ? ShardState.FILLED : states.getOrDefault(shard, ShardState.UNFILLED);
+    }
+
+    void sync(List<DiskBatch.Change> changes) {
+        DiskImage before = image;
+        image = image.after(changes);
+        for (DiskBatch.Change change : changes) {
+            if (change instanceof DiskBatch.Put put && put.column() == Disk.Column.STATE) {
+                ReplicaSnapshot.recordIn(put.key(), put.value())
+                        .filter(it -> states.put(it.shard(), it.state()) != it.state())
+                        .ifPresent(it -> drive.watcher.changed(this, it, before));
+            }
+        }
+        drive.watcher.synced(this);
+    }
+
+    void clear() {
+        DiskImage before = image;
+        image = DiskImage.EMPTY;
+        states.clear();
+        proof = null;
+        isDamaged = false;
+        drive.watcher.thrownAway(this, before);
+    }
+
+    DiskFailure failure(DiskFailure.Kind kind, String what) {
+        return new DiskFailure(kind, "the folder " + replica + " " + what, null);
+    }
+}

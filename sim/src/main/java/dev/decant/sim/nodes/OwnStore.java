@@ -1,0 +1,302 @@
+package dev.decant.sim.nodes;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.operations.role.ClusterFounder;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.WakeupChannel;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.machine.EventQueue;
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.machine.SeededRandom;
+import dev.decant.sim.machine.Trace;
+import dev.decant.sim.store.Backend;
+import dev.decant.store.catalog.Lines;
+import dev.decant.store.catalog.StoreAccess;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.Network;
+import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The real nodes of all sites, and the network between them. */
+public final class OwnStore extends Backend {
+    /** @param rings how many nodes each has in a site. Beside the catalog's, each has a placement of its name */
+    public record Shape(Map<String, Integer> rings, Duration lease, StoreLimits limits) {
+        public Shape {
+            rings = new TreeMap<>(rings);
+        }
+
+        public static Shape of(int nodes, StoreLimits limits) {
+            return new Shape(Map.of(CATALOG, nodes, "hot", nodes, "cold", nodes), ofSeconds(10), limits);
+        }
+
+        public List<String> placements() {
+            return rings.keySet().stream().filter(ring -> !ring.equals(CATALOG)).toList();
+        }
+    }
+
+    /** What one server or mover has of the store. */
+    public record Connection(StoreClient client, Ports ports) {}
+
+    private final List<String> sites;
+    private final Shape shape;
+    private final SimulatedNetwork network;
+    private final Trios trios = new Trios(this);
+    private final StoreOperator operator = new StoreOperator(this);
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final Set<Storage> storages = new LinkedHashSet<>();
+    private final Set<String> fenced = new HashSet<>();
+    private final Function<Machine, EventListener> events;
+    private long aheadMicros;
+
+    public OwnStore(
+            EventQueue timeline,
+            SeededRandom random,
+            Trace trace,
+            List<String> sites,
+            Shape shape,
+            Function<Machine, EventListener> events) {
+        super(timeline, random, trace, sites.size());
+        this.sites = sites;
+        this.shape = shape;
+        this.events = events;
+        network = new SimulatedNetwork(this, sites.size());
+        onWrite(call -> call.facts(Fact.Reached.class)
+                .forEach(step -> step.order().target().ifPresent(storages::add)));
+        for (String site : sites) {
+            shape.rings().forEach((ring, count) -> IntStream.range(0, count).forEach(it -> addNode(site, ring)));
+        }
+    }
+
+    /** As {@code decant init} does. */
+    public CompletableFuture<?> found() {
+        Machine founder = new Machine("init", 0, timeline(), random(), trace());
+        return new ClusterFounder(client(founder, network.endpoint(founder), events.apply(founder)))
+                .found(
+                        sites,
+                        nodes.stream().map(SimulatedNode::self).toList(),
+                        CATALOG,
+                        shape.placements().stream()
+                                .map(name -> new Placement(name, name.equals("cold"), false))
+                                .toList());
+    }
+
+    public SimulatedNode addNode(String site, String ring) {
+        int number = nodesOf(ring, sites.indexOf(site)).size() + 1;
+        String name = site + "-" + ring + number;
+        SimulatedNode node =
+                new SimulatedNode(this, new NodeRef(name, site, ring, "", name), sites.indexOf(site), trios);
+        nodes.add(node);
+        setClock(node);
+        return node;
+    }
+
+    /** Sets the wall clocks of all nodes so far ahead of true time, also of those that are added later. */
+    public void setClocksAhead(long micros) {
+        aheadMicros = micros;
+        nodes.forEach(this::setClock);
+    }
+
+    private void setClock(SimulatedNode node) {
+        long behindMicros = aheadMicros - node.machine().clocks().aheadMicros();
+        if (behindMicros != 0) {
+            node.skew(behindMicros * 1000);
+        }
+    }
+
+    public Connection connect(Machine machine, WakeupChannel wakeups, EventListener listener) {
+        SimulatedNetwork.Endpoint endpoint = network.endpoint(machine);
+        StoreClient client = client(machine, endpoint, listener);
+        return new Connection(client, new WatchedPorts(this, machine, endpoint, portsOf(client, wakeups)).ports());
+    }
+
+    /** An operator's own, on a machine that takes no faults. */
+    public StoreClient clientIn(int site) {
+        Machine machine = new Machine(sites.get(site) + "-operator", site, timeline(), random(), trace());
+        return client(machine, network.endpoint(machine), events.apply(machine));
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public List<String> sites() {
+        return sites;
+    }
+
+    public SimulatedNetwork network() {
+        return network;
+    }
+
+    public StoreOperator operator() {
+        return operator;
+    }
+
+    @Override
+    public List<String> ringNames() {
+        return List.copyOf(shape.rings().keySet());
+    }
+
+    public Trios trios() {
+        return trios;
+    }
+
+    public List<SimulatedNode> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    public List<SimulatedNode> nodesOf(String ring, int site) {
+        return nodes.stream()
+                .filter(it -> it.site() == site && it.self().ring().equals(ring))
+                .toList();
+    }
+
+    public SimulatedNode node(String name) {
+        return nodes.stream()
+                .filter(it -> it.self().name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no node is called " + name));
+    }
+
+    /** A node that is not ready, and has not died or been retired, in words, or empty. */
+    public String unready() {
+        for (SimulatedNode node : nodes) {
+            String waitingFor = node.machine().isCrashed()
+                    ? "its start"
+                    : node.node().report().waitingFor();
+            if (!waitingFor.isEmpty() && !node.isDead() && !isFenced(node.site())) {
+                return node + " waits for " + waitingFor;
+            }
+        }
+        return "";
+    }
+
+    @Override
+    public Optional<Row> assured(int site, Storage storage, Key key) {
+        Shard shard = Shard.of(storage, key.hash());
+        return trios.of(shard.group(), site).assured(shard, key);
+    }
+
+    @Override
+    public boolean isReadable(int site, Storage storage, Key key) {
+        Shard shard = Shard.of(storage, key.hash());
+        return trios.of(shard.group(), site).isReadable(shard);
+    }
+
+    @Override
+    public List<Row> visible(int site, Storage storage) {
+        return Shard.allOf(storage).stream()
+                .flatMap(shard -> trios.of(shard.group(), site).visible(shard, shard.range()).stream())
+                .toList();
+    }
+
+    @Override
+    public List<MetadataRow> visible(int site, MetadataPartition partition) {
+        long group = partition.scope() == MetadataPartition.Scope.SITE ? Group.catalogOfSite(site) : Group.CATALOG;
+        long hash = Lines.start(partition.name()).hash();
+        return trios.of(group, site).visible(Shard.ofCatalog(group), new HashRange(hash, hash + 1)).stream()
+                .filter(row ->
+                        Lines.isValue(row) && Lines.partitionOf(row.key()).equals(partition.name()))
+                .map(Lines::toMetadata)
+                .toList();
+    }
+
+    @Override
+    public Set<Storage> storages() {
+        return storages;
+    }
+
+    @Override
+    public boolean isFenced(int site) {
+        return fenced.contains(sites.get(site));
+    }
+
+    /** A fence counts from when any disk has it. Says whether this one was news. */
+    boolean fenceSeen(Charter.Fence fence) {
+        return fenced.addAll(fence.sites());
+    }
+
+    @Override
+    public void setCut(int from, int to, boolean isCut) {
+        network.setCut(from, to, isCut);
+    }
+
+    @Override
+    public void setLag(String ring, int site, long nanos) {
+        network.setLag(ring, site, nanos);
+    }
+
+    /** Nodes try again by themselves. */
+    @Override
+    public void reconnect() {}
+
+    @Override
+    public void heal() {
+        network.heal();
+        nodes.forEach(SimulatedNode::recover);
+    }
+
+    @Override
+    public void stirCatalog(int site) {
+        network.surface(address -> nodesOf(CATALOG, site).contains(node(address)));
+    }
+
+    public void surface(String ring) {
+        network.surface(address -> node(address).self().ring().equals(ring));
+    }
+
+    @Override
+    public void surfaceAll() {
+        network.hurryLate();
+        surface(CATALOG);
+    }
+
+    EventListener eventsOf(Machine machine) {
+        return events.apply(machine);
+    }
+
+    StoreAccess accessOfNodeIn(String site) {
+        return access(site, sites);
+    }
+
+    private StoreClient client(Machine machine, Network endpoint, EventListener listener) {
+        String site = sites.get(machine.site());
+        return new StoreClient(machine, endpoint, listener, access(site, List.of(site)), shape.limits());
+    }
+
+    private StoreAccess access(String site, List<String> seedSites) {
+        int count = requireNonNull(shape.rings().get(CATALOG));
+        List<String> seeds = seedSites.stream()
+                .flatMap(it -> IntStream.rangeClosed(1, count).mapToObj(number -> it + "-" + CATALOG + number))
+                .toList();
+        return new StoreAccess(site, seeds, 0, shape.lease());
+    }
+
+    private static Ports portsOf(StoreClient client, WakeupChannel wakeups) {
+        throw new UnsupportedOperationException("no ports yet for " + client + wakeups);
+    }
+}

@@ -1,0 +1,155 @@
+package dev.decant.sim.nodes;
+
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.machine.Trace;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.host.StoreNode;
+import dev.decant.store.port.NodePorts;
+
+/** One storage machine, with the real {@link StoreNode} on it. It is named like {@code east-hot1}. */
+public final class SimulatedNode {
+    private final OwnStore store;
+    private final NodeRef self;
+    private final int site;
+    private final Drive drive;
+    private Machine machine;
+    private StoreNode node;
+    private long skewNanos;
+    private boolean hasClockErred;
+    private boolean isDead;
+
+    SimulatedNode(OwnStore store, NodeRef self, int site, Drive.Watcher watcher) {
+        this.store = store;
+        this.self = self;
+        this.site = site;
+        drive = new Drive(store, self.name(), watcher);
+        boot();
+    }
+
+    public NodeRef self() {
+        return self;
+    }
+
+    public int site() {
+        return site;
+    }
+
+    public Drive drive() {
+        return drive;
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    public StoreNode node() {
+        return node;
+    }
+
+    public boolean isDead() {
+        return isDead;
+    }
+
+    /** The process ends at once, and the machine keeps its memory. */
+    public void kill() {
+        crash();
+        store.network().reset(self.address());
+    }
+
+    public void cutPower() {
+        note("LOSES POWER");
+        crash();
+        drive.loseProofs();
+        store.network().darken(self.address());
+    }
+
+    /** The process is killed first. Without a loss of power too, the proofs of the disk that is gone are still there. */
+    public void putBack(Drive.Copy copy) {
+        note(copy.equals(Drive.Copy.EMPTY) ? "gets an EMPTY DISK" : "gets an OLD DISK");
+        kill();
+        drive.putBack(copy);
+    }
+
+    public void empty() {
+        putBack(Drive.Copy.EMPTY);
+    }
+
+    /** It never starts again, and its disk is gone. */
+    public void die() {
+        note("DIES FOR GOOD");
+        isDead = true;
+        cutPower();
+        drive.putBack(Drive.Copy.EMPTY);
+    }
+
+    /** Unlike a server's, this clock is still wrong after a restart. */
+    public void skew(long nanos) {
+        note("has its wall clock STEPPED by " + Trace.range(nanos));
+        skewNanos += nanos;
+        hasClockErred = true;
+        machine.clocks().stepWall(nanos);
+    }
+
+    public boolean hasClockErred() {
+        return hasClockErred;
+    }
+
+    /** A new machine takes the name of the dead one. */
+    public void revive() {
+        isDead = false;
+        restart();
+    }
+
+    /** Starts a new run, if the last one is over. */
+    public void restart() {
+        if (machine.isCrashed() && !isDead) {
+            note("starts again");
+            boot();
+        }
+    }
+
+    /** Ends whatever ails it, but for its clock. */
+    public void recover() {
+        drive.setFull(false);
+        drive.setSlow(0);
+        drive.findDamage();
+        restart();
+        machine.wake();
+        machine.setLink(Machine.Link.UP);
+    }
+
+    private void crash() {
+        if (!machine.isCrashed()) {
+            machine.crash();
+            drive.crash();
+        }
+    }
+
+    private void boot() {
+        machine = new Machine(self.name(), site, store.timeline(), store.random(), store.trace());
+        machine.clocks().stepWall(skewNanos);
+        SimulatedWorkers workers = new SimulatedWorkers(store, machine);
+        node = new StoreNode(
+                new NodePorts(
+                        machine,
+                        store.network().endpoint(machine),
+                        drive.mount(workers),
+                        workers,
+                        store.eventsOf(machine)),
+                self,
+                store.accessOfNodeIn(self.site()),
+                store.shape().limits());
+        machine.afterEachTask(() -> store.trios().afterTaskOf(this));
+        machine.execute(node::start);
+        store.network().listen(machine, self.ring(), node);
+    }
+
+    private void note(String what) {
+        store.trace().note(this, () -> what);
+    }
+
+    @Override
+    public String toString() {
+        return self.name();
+    }
+}

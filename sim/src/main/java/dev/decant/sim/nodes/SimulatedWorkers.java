@@ -1,0 +1,91 @@
+package dev.decant.sim.nodes;
+
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.Backend;
+import dev.decant.store.port.Workers;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A node's other threads. Work begins late and in any order, and its result may wait long for the loop. */
+public final class SimulatedWorkers implements Workers {
+    private static final long PROMPT_NANOS = 100_000;
+    private static final long PACED_NANOS = 5_000_000;
+    private static final Duration HOLD_POLL = Duration.ofMillis(250);
+
+    private final Backend backend;
+    private final Machine machine;
+    private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
+    private long heldUntil;
+    private boolean isWorking;
+
+    public SimulatedWorkers(Backend backend, Machine machine) {
+        this.backend = backend;
+        this.machine = machine;
+        heldUntil = machine.nanos();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> now(Supplier<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        later(backend.random().nextLong(PROMPT_NANOS) + backend.hitch(), () -> run(work, result));
+        return result;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> paced(WorkPriority priority, Supplier<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        later(backend.random().nextLong(PACED_NANOS) + backend.hitch(), () -> admit(priority, () -> run(work, result)));
+        return result;
+    }
+
+    @Override
+    public NodeLoad follow(BackgroundPolicy told) {
+        if (told.holdStamp() > policy.holdStamp()) {
+            heldUntil = machine.nanos() + Duration.ofMillis(told.holdMillis()).toNanos();
+        }
+        policy = policy.updatedBy(told);
+        return new NodeLoad(machine.toString(), 0, policy.sharePercent(), 0, 0);
+    }
+
+    /** On a real node, whatever blocks the loop holds up every replica. */
+    void expectOffTheLoop() {
+        if (!isWorking) {
+            throw new IllegalStateException(machine + " blocks its loop on a disk");
+        }
+    }
+
+    void later(long nanos, Runnable task) {
+        backend.timeline().after(nanos, () -> machine.accept(task));
+    }
+
+    private void admit(WorkPriority priority, Runnable work) {
+        if (priority != WorkPriority.HANDOVER && machine.nanos() < heldUntil) {
+            machine.after(HOLD_POLL, () -> admit(priority, work));
+        } else {
+            work.run();
+        }
+    }
+
+    private <T> void run(Supplier<T> work, CompletableFuture<T> result) {
+        Runnable end;
+        isWorking = true;
+        try {
+            T value = work.get();
+            end = () -> result.complete(value);
+        } catch (RuntimeException failure) {
+            end = () -> result.completeExceptionally(failure);
+        } finally {
+            isWorking = false;
+        }
+        long hitch = backend.hitch();
+        if (hitch == 0) {
+            end.run();
+        } else {
+            later(hitch, end);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package dev.decant.sim.nodes;
+
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import dev.decant.store.format.Shard;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One site's replicas of one group, and any that they have replaced. */
+public final class Trio {
+    private record Pair(Member one, Member other) {}
+
+    /** The disks of a quorum, at a moment when it was one. */
+    private record Witness(DiskImage one, DiskImage other) {}
+
+    private final long group;
+    private final int site;
+    private final List<Member> members = new ArrayList<>();
+    private final List<Witness> witnesses = new ArrayList<>();
+    private boolean isBroken;
+    private boolean wasBroken;
+
+    Trio(long group, int site) {
+        this.group = group;
+        this.site = site;
+    }
+
+    public long group() {
+        return group;
+    }
+
+    public int site() {
+        return site;
+    }
+
+    public List<Member> members() {
+        return members;
+    }
+
+    public int seats() {
+        int seats = 0;
+        for (Member member : members) {
+            seats = Math.max(seats, member.id().seat() + 1);
+        }
+        return seats;
+    }
+
+    /** A quorum of its seats has lost data, and not all have joined since. That is beyond what the store promises to survive. */
+    public boolean isBroken() {
+        return isBroken;
+    }
+
+    public boolean wasBroken() {
+        return wasBroken;
+    }
+
+    public IntStream votingSeats() {
+        return members.stream()
+                .filter(it -> it.vote().isPresent() && !isSuperseded(it))
+                .mapToInt(it -> it.id().seat())
+                .distinct();
+    }
+
+    /** Whether it would still be within the limit if these lost their data too. */
+    public boolean survives(Predicate<Member> losers) {
+        return members.stream()
+                        .filter(it -> (it.hasLostData || losers.test(it)) && !isSuperseded(it))
+                        .map(it -> it.id().seat())
+                        .distinct()
+                        .count()
+                < Math.min(2, seats());
+    }
+
+    public boolean isSuperseded(Member member) {
+        for (Member other : members) {
+            if (other.isAdmitted
+                    && other.id().seat() == member.id().seat()
+                    && other.id().rank() > member.id().rank()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public Optional<Row> onAnyDisk(Shard shard, Key key) {
+        return members.stream().flatMap(it -> it.row(shard, key).stream()).reduce(Row::merge);
+    }
+
+    public List<Row> visible(Shard shard, HashRange range) {
+        Map<Key, Row> merged = new TreeMap<>();
+        members.forEach(member ->
+                member.folder().image().rows(shard, range).forEach(row -> merged.merge(row.key(), row, Row::merge)));
+        return List.copyOf(merged.values());
+    }
+
+    /** What the least informed quorum has. If there is none, it is what any disk has, as joins may yet bring that. */
+    public Optional<Row> assured(Shard shard, Key key) {
+        Optional<Row> least = onAnyDisk(shard, key);
+        for (Pair pair : servingQuorums(shard)) {
+            Optional<Row> read = Stream.of(pair.one, pair.other)
+                    .flatMap(it -> it.row(shard, key).stream())
+                    .reduce(Row::merge);
+            least = least.flatMap(one -> read.map(other -> one.isNewerThan(other) ? other : one));
+        }
+        return least;
+    }
+
+    boolean isReadable(Shard shard) {
+        return !servingQuorums(shard).isEmpty();
+    }
+
+    /** The greatest version that a quorum had logged at some loss in the group, since this trio was last broken. */
+    Optional<Version> durable(Shard shard, Key key) {
+        return witnesses.stream()
+                .flatMap(it -> it
+                        .one
+                        .loggedRow(shard, key)
+                        .flatMap(one ->
+                                it.other.loggedRow(shard, key).map(other -> one.isNewerThan(other) ? other : one))
+                        .stream())
+                .map(Row::version)
+                .max(Comparator.naturalOrder());
+    }
+
+    void noteDurable() {
+        if (!isBroken) {
+            quorums(it -> true)
+                    .forEach(it -> witnesses.add(new Witness(
+                            it.one.folder().image(), it.other.folder().image())));
+        }
+    }
+
+    void lost(Member member) {
+        member.hasLostData = true;
+        isBroken |= !survives(other -> false);
+        if (isBroken) {
+            wasBroken = true;
+            witnesses.clear();
+        }
+    }
+
+    void joined(Member member) {
+        member.hasLostData = false;
+        member.isAdmitted = true;
+        isBroken &= members.stream().anyMatch(it -> it.hasLostData && !isSuperseded(it));
+    }
+
+    private List<Pair> servingQuorums(Shard shard) {
+        return quorums(it -> it.serves(shard));
+    }
+
+    private List<Pair> quorums(Predicate<Member> answers) {
+        List<Member> asked = members.stream().filter(answers).toList();
+        List<Pair> quorums = new ArrayList<>();
+        int apart = seats() == 1 ? 0 : 1;
+        for (int i = 0; i < asked.size(); i++) {
+            for (int j = i + apart; j < (apart == 0 ? i + 1 : asked.size()); j++) {
+                if (areQuorum(asked.get(i), asked.get(j))) {
+                    quorums.add(new Pair(asked.get(i), asked.get(j)));
+                }
+            }
+        }
+        return quorums;
+    }
+
+    /** Two that have lost nothing count even while they are down, as nothing need happen to their disks before they vote. */
+    private boolean areQuorum(Member one, Member other) {
+        if (isWhole(one) && isWhole(other)) {
+            return true;
+        }
+        return one.vote()
+                .flatMap(voice -> other.vote().filter(it -> one.equals(other) || voice.agreesWith(it)))
+                .isPresent();
+    }
+
+    private boolean isWhole(Member member) {
+        return !isBroken && member.isAdmitted && !member.hasLostData && !isSuperseded(member);
+    }
+
+    @Override
+    public String toString() {
+        return members.toString();
+    }
+}

@@ -1,0 +1,202 @@
+package dev.decant.sim.nodes;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import dev.decant.store.catalog.Lines;
+import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.format.Tagged;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What no node can know: which disks have lost data, and when that went beyond what the store promises to survive. */
+public final class Trios implements Drive.Watcher {
+    /** A checker. */
+    public interface Listener {
+        /** The trio has a new quorum, which may show less than the others. */
+        default void hasNewQuorum(Trio trio) {}
+
+        default void filled(Member member, Shard shard) {}
+
+        default void sealed(Member member, Shard shard) {}
+
+        /** A node has deleted rows that the disk had before. */
+        default void erased(Member member, Shard shard, DiskImage before) {}
+
+        /** Told of each broken trio, at each loss of a disk or a site. */
+        default void isBeyondTheLimit(Trio trio) {}
+    }
+
+    private record Name(long group, int site) {}
+
+    private static final long FENCES =
+            Lines.start(MetadataPartition.everywhere("fences").name()).hash();
+
+    private final OwnStore store;
+    private final Map<Name, Trio> trios = new LinkedHashMap<>();
+    private final Map<Folder, Member> members = new HashMap<>();
+    private final Map<SimulatedNode, Set<Member>> joining = new HashMap<>();
+    private final Set<ReplicaId> admittedByWord = new HashSet<>();
+    private final List<Listener> listeners = new ArrayList<>();
+
+    Trios(OwnStore store) {
+        this.store = store;
+    }
+
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    public Trio of(long group, int site) {
+        return trios.computeIfAbsent(new Name(group, site), it -> new Trio(group, site));
+    }
+
+    public Trio of(Member member) {
+        return of(member.id().group(), member.node().site());
+    }
+
+    public List<Trio> all() {
+        return trios.values().stream().filter(it -> !it.members().isEmpty()).toList();
+    }
+
+    /** A broken trio still owes its readers what one of its disks has, and what a quorum of another site has logged. */
+    public Optional<Version> owed(Trio broken, Shard shard, Key key) {
+        Stream<Version> elsewhere = ofGroup(broken.group())
+                .filter(it -> !store.isFenced(it.site()))
+                .flatMap(it -> it.durable(shard, key).stream());
+        return Stream.concat(broken.onAnyDisk(shard, key).map(Row::version).stream(), elsewhere)
+                .max(Comparator.naturalOrder());
+    }
+
+    /** By an operator's word this holder stands for its seat, so what only the earlier ones had counts as lost. */
+    void giveUpBefore(ReplicaId successor) {
+        admittedByWord.add(successor);
+        of(successor.group(), store.sites().indexOf(successor.site())).members().forEach(this::heedWord);
+    }
+
+    private void heedWord(Member member) {
+        if (admittedByWord.remove(member.id())) {
+            losing(member.folder());
+            member.isAdmitted = true;
+            lost(member.folder());
+        }
+    }
+
+    @Override
+    public void mayVoteAnew(Folder folder) {
+        Member member = members.computeIfAbsent(folder, first -> {
+            Member added = new Member(store.node(folder.drive().toString()), folder);
+            of(added).members().add(added);
+            return added;
+        });
+        heedWord(member);
+        member.voter = null;
+        joining.computeIfAbsent(member.node(), node -> new LinkedHashSet<>()).add(member);
+    }
+
+    void afterTaskOf(SimulatedNode node) {
+        Set<Member> waiting = joining.get(node);
+        if (waiting != null && waiting.removeIf(this::hasJoined) && waiting.isEmpty()) {
+            joining.remove(node);
+        }
+    }
+
+    private boolean hasJoined(Member member) {
+        member.voter = member.run().orElse(null);
+        if (member.vote().isEmpty()) {
+            return false;
+        }
+        store.trace()
+                .note(
+                        member.node(),
+                        () -> "votes in " + WireCall.briefGroup(member.id().group()));
+        of(member).joined(member);
+        listeners.forEach(it -> it.hasNewQuorum(of(member)));
+        return true;
+    }
+
+    @Override
+    public void synced(Folder folder) {
+        if (folder.replica().group() == Group.CATALOG) {
+            lookForFences(folder.image());
+        }
+    }
+
+    @Override
+    public void thrownAway(Folder folder, DiskImage before) {
+        Member member = requireNonNull(members.get(folder));
+        before.shards().forEach(had -> listeners.forEach(it -> it.erased(member, had.shard(), before)));
+    }
+
+    @Override
+    public void changed(Folder folder, ShardRecord now, DiskImage before) {
+        if (Group.isCatalog(now.shard().group()) || now.state() == ShardState.UNFILLED) {
+            return;
+        }
+        Member member = requireNonNull(members.get(folder));
+        store.trace().note(member.node(), () -> "has " + WireCall.brief(now.shard()) + " " + now.state());
+        if (now.state() == ShardState.FILLED) {
+            listeners.forEach(it -> it.filled(member, now.shard()));
+        } else if (now.state() == ShardState.SEALED) {
+            listeners.forEach(it -> it.sealed(member, now.shard()));
+        } else {
+            listeners.forEach(it -> it.erased(member, now.shard(), before));
+        }
+    }
+
+    private void lookForFences(DiskImage catalog) {
+        for (Row row : catalog.rows(Shard.ofCatalog(Group.CATALOG), new HashRange(FENCES, FENCES + 1))) {
+            if (store.fenceSeen(Tagged.decode(Charter.Fence.class, row.lineValue()))) {
+                excuse();
+            }
+        }
+    }
+
+    @Override
+    public void losing(Folder folder) {
+        ofGroup(folder.replica().group()).forEach(Trio::noteDurable);
+    }
+
+    @Override
+    public void lost(Folder folder) {
+        Member member = requireNonNull(members.get(folder));
+        member.voter = null;
+        of(member).lost(member);
+        excuse();
+    }
+
+    private void excuse() {
+        for (Trio trio : all()) {
+            if (trio.isBroken()) {
+                store.trace()
+                        .note(
+                                store.sites().get(trio.site()),
+                                () -> "is BEYOND THE LIMIT in " + WireCall.briefGroup(trio.group()));
+                listeners.forEach(it -> it.isBeyondTheLimit(trio));
+            }
+        }
+    }
+
+    private Stream<Trio> ofGroup(long group) {
+        return IntStream.range(0, store.sites().size()).mapToObj(site -> of(group, site));
+    }
+}

@@ -1,0 +1,60 @@
+package dev.decant.sim.run;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+
+import dev.decant.protocol.row.Row;
+import dev.decant.sim.machine.SeededRandom;
+import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.store.Backend;
+import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
+import java.util.Map;
+
+/** Bounds so small that a dozen rows need pages, and a few writes outgrow a log. */
+record SmallStoreLimits(
+        int pageBytes,
+        int keysAtOnce,
+        int apartBytes,
+        int leastFileBytes,
+        int streamPages,
+        Duration nearBatchEvery,
+        Duration farBatchEvery,
+        Duration catalogBatchEvery,
+        Duration logLasts,
+        long logBytes)
+        implements StoreLimits {
+    static OwnStore.Shape drawShape(SeededRandom random, Duration lease) {
+        Map<String, Integer> rings = Map.of(
+                Backend.CATALOG,
+                random.oneOf(1, 2, 3, 3, 3, 3, 3, 4),
+                "hot",
+                random.oneOf(1, 2, 3, 3, 3, 3, 4, 5),
+                "cold",
+                random.oneOf(1, 2, 3, 3, 3, 3));
+        return new OwnStore.Shape(rings, lease, draw(random));
+    }
+
+    /** Slow streams are cheaper, and leave a write on just two disks for longer. */
+    private static SmallStoreLimits draw(SeededRandom random) {
+        StoreLimits real = StoreLimits.STANDARD;
+        boolean pages = random.chance(0.2);
+        return new SmallStoreLimits(
+                pages ? random.oneOf(300, 2000) : real.pageBytes(),
+                pages ? random.oneOf(2, 16) : real.keysAtOnce(),
+                random.chance(0.2) ? Row.HEADER_BYTES + 3 : real.apartBytes(),
+                random.oneOf(1, 1, real.leastFileBytes()),
+                random.oneOf(2, real.streamPages()),
+                random.oneOf(real.nearBatchEvery(), ofMillis(400), ofMillis(1500)),
+                random.oneOf(real.farBatchEvery(), ofMillis(1000)),
+                random.oneOf(real.catalogBatchEvery(), ofMillis(50), ofMillis(50)),
+                random.oneOf(ofSeconds(30), real.logLasts(), real.logLasts()),
+                random.oneOf(1000L, 10_000L, real.logBytes(), real.logBytes(), real.logBytes()));
+    }
+
+    @Override
+    public Duration erasuresLast() {
+        return ofMinutes(2);
+    }
+}

@@ -1,0 +1,114 @@
+package dev.decant.sim.story;
+
+import static java.time.Duration.ofMillis;
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.sim.nodes.CatalogLoss;
+import dev.decant.sim.nodes.Drive;
+import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedNode;
+import dev.decant.sim.store.Backend;
+import dev.decant.store.format.Holder;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The commands of a story that act on Decant's own nodes. Those of the model of Cassandra mean the nearest real thing. */
+final class NodeCommands {
+    private static final Duration TIME_TO_JOIN = Duration.ofSeconds(20);
+
+    private final StoryWorld stage;
+    private final OwnStore store;
+    private final CallTraps traps;
+    private final WireTraps wire;
+    private final Map<SimulatedNode, Drive.Copy> copies = new LinkedHashMap<>();
+    private final Map<SimulatedNode, List<Holder>> successors = new HashMap<>();
+
+    NodeCommands(StoryWorld stage, CallTraps traps) {
+        this.stage = stage;
+        this.traps = traps;
+        store = stage.world().nodes();
+        wire = new WireTraps(store);
+    }
+
+    void run(StoryCommand words) {
+        switch (words.verb()) {
+            case "node" -> StoryWorld.matching(words.word(1), store.nodes()).forEach(node -> strike(node, words));
+            case "wire" -> traps.awaitNext(wire.set(words));
+            case "unwire" -> wire.clear();
+            case "kill" -> ringIn(words).forEach(SimulatedNode::kill);
+            case "lose-logs" -> rejoin(ringIn(words).subList(0, words.number("replicas", 1)), SimulatedNode::cutPower);
+            case "lose-disks" -> rejoin(ringIn(words), SimulatedNode::empty);
+            case "copy-disks" -> ringIn(words).forEach(this::copy);
+            case "put-back" -> rejoin(List.copyOf(copies.keySet()), this::putBack);
+            case "forget-facts" -> loseCatalog(stage.site(words.after("in")));
+            case "surface" -> {
+                store.surface(words.word(1));
+                stage.world().runFor(ofMillis(500));
+            }
+            case "lose-hints" -> {}
+            default -> throw new IllegalArgumentException("the own store has no command " + words.verb());
+        }
+    }
+
+    private void strike(SimulatedNode node, StoryCommand words) {
+        for (String fault : words.word(2).split(",", -1)) {
+            switch (fault) {
+                case "kill" -> node.kill();
+                case "power-off" -> node.cutPower();
+                case "empty" -> node.empty();
+                case "copy" -> copy(node);
+                case "put-back" -> putBack(node);
+                case "die" -> node.die();
+                case "pause" -> node.machine().pause(Faults.UNTIL_RECOVERED);
+                case "recover" -> node.recover();
+                case "skew" -> node.skew(StoryCommand.duration(words.word(3)).toNanos());
+                case "slow" ->
+                    node.drive().setSlow(StoryCommand.duration(words.word(3)).toNanos());
+                case "replace" -> replace(node);
+                case "admit" -> requireNonNull(successors.get(node)).forEach(store.operator()::giveUpBefore);
+                default -> throw new IllegalArgumentException("no such fault of a node: " + fault);
+            }
+        }
+    }
+
+    private void copy(SimulatedNode node) {
+        copies.put(node, node.drive().copy());
+    }
+
+    private void putBack(SimulatedNode node) {
+        node.putBack(requireNonNull(copies.get(node)));
+    }
+
+    /** A new machine, with the ring's next number, is named for all of its replicas. */
+    private void replace(SimulatedNode old) {
+        SimulatedNode node = store.addNode(old.self().site(), old.self().ring());
+        successors.put(
+                node,
+                store.trios().all().stream()
+                        .flatMap(trio -> trio.members().stream())
+                        .filter(member -> member.node().equals(old))
+                        .map(member -> store.operator().nameSuccessor(member, node))
+                        .toList());
+    }
+
+    private void loseCatalog(int site) {
+        if (new CatalogLoss(store).strike(site)) {
+            store.nodesOf(Backend.CATALOG, site).forEach(SimulatedNode::restart);
+        }
+    }
+
+    private void rejoin(List<SimulatedNode> nodes, Consumer<SimulatedNode> fault) {
+        nodes.forEach(fault.andThen(SimulatedNode::restart));
+        stage.world()
+                .runUntil(() -> nodes.stream().allMatch(it -> it.node().report().isReady()), TIME_TO_JOIN);
+    }
+
+    /** By its name, or by the shape of a storage on it. */
+    private List<SimulatedNode> ringIn(StoryCommand words) {
+        return store.nodesOf(words.word(1).split("/", -1)[0], stage.site(words.after("in")));
+    }
+}
