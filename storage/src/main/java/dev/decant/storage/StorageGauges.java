@@ -54,6 +54,7 @@ final class StorageGauges {
                 "background.budget.percent",
                 "What background work may use of its cores",
                 () -> workers.follow(BackgroundPolicy.DEFAULT).budget());
+        gauge(meters, "replicas.compacting", "Those with a flush, a compaction or reclaiming to do", disks::compacting);
         FunctionCounter.builder("decant.node.background.cpu.seconds", budget, it -> it.spentNanos() / 1e9)
                 .description("What background work has been charged")
                 .register(meters);

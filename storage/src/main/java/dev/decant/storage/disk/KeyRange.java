@@ -9,13 +9,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
 
 /** The keys of a column from {@code from} up to, and without, {@code to}. */
 record KeyRange(Column column, byte[] from, byte[] to) {
@@ -78,6 +81,25 @@ record KeyRange(Column column, byte[] from, byte[] to) {
         long sample = new KeyRange(column, from, Arrays.copyOf(end, end.length + 1)).storedBytes(database);
         double expansion = sample == 0 ? 1 : (double) read.get() / sample;
         return Math.max(read.get(), (long) (expansion * storedBytes(database)));
+    }
+
+    /** Writes its files again. False if a hold, or the closing, has cut it short. */
+    boolean compact(Database database) {
+        return database.use(rocks -> {
+            try (CompactRangeOptions options = new CompactRangeOptions()) {
+                options.setExclusiveManualCompaction(false)
+                        .setAllowWriteStall(true)
+                        .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+                rocks.compactRange(database.handle(column), from, to, options);
+                return true;
+            } catch (RocksDBException e) {
+                Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
+                if (code == Status.Code.Incomplete || code == Status.Code.ShutdownInProgress) {
+                    return false;
+                }
+                throw e;
+            }
+        });
     }
 
     boolean overlaps(SstFileMetaData file) {

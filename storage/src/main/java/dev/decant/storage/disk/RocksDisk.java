@@ -29,6 +29,7 @@ final class RocksDisk implements Disk {
     private final SyncWriter writer;
     private final Staging staging;
     private final SpaceReclaimer reclaimer;
+    private final SmallFiles smallFiles;
     private final FileWatch watch;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
@@ -45,6 +46,7 @@ final class RocksDisk implements Disk {
         this.writer = new SyncWriter(database, proof, activity);
         this.staging = new Staging(database, writer, threads.chores(), activity);
         this.reclaimer = new SpaceReclaimer(database, writer);
+        this.smallFiles = new SmallFiles(database, SmallFiles.MANY);
         this.watch = new FileWatch(database, writer);
         writer.start();
     }
@@ -185,6 +187,10 @@ final class RocksDisk implements Disk {
 
     SpaceReclaimer reclaimer() {
         return reclaimer;
+    }
+
+    SmallFiles smallFiles() {
+        return smallFiles;
     }
 
     FileWatch watch() {

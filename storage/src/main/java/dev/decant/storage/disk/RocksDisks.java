@@ -178,6 +178,11 @@ public final class RocksDisks implements Disks, AutoCloseable {
         return engine.memoryBytes();
     }
 
+    /** How many replicas have a flush, a compaction or reclaiming under way or due. */
+    public int compacting() {
+        return upkeep.busyDisks();
+    }
+
     /** What compaction has read since the start. */
     public long compactedBytes() {
         return engine.compactedBytes();

@@ -17,12 +17,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileMetaData;
-import org.rocksdb.Status;
 
 /**
  * Gives back the space of one database's deleted ranges. Files that lie wholly inside one are dropped unread. Those at its
@@ -50,7 +47,7 @@ final class SpaceReclaimer {
     private final Database database;
     private final SyncWriter writer;
     private final Set<Deleted> waiting = ConcurrentHashMap.newKeySet();
-    private Set<Deleted> notWorthIt = Set.of();
+    private volatile Set<Deleted> notWorthIt = Set.of();
 
     SpaceReclaimer(Database database, SyncWriter writer) {
         this.database = database;
@@ -78,6 +75,11 @@ final class SpaceReclaimer {
         long sequence = database.use(RocksDB::getLatestSequenceNumber);
         writer.write(batch -> batch.put(database.own(), key, value), value.length, false);
         waiting.add(new Deleted(range, key, sequence, System.nanoTime()));
+    }
+
+    /** Whether it has ranges that it has neither given back nor put off. */
+    boolean isBusy() {
+        return !notWorthIt.containsAll(waiting);
     }
 
     /** Blocks while it compacts. One thread calls it, every second or so. */
@@ -110,7 +112,7 @@ final class SpaceReclaimer {
             for (List<Deleted> near : gather(ofColumn)) {
                 if (!isWorthCompacting(near)) {
                     left.addAll(near);
-                } else if (!isHeld.getAsBoolean() && compact(spanOf(near))) {
+                } else if (!isHeld.getAsBoolean() && spanOf(near).compact(database)) {
                     forget(near);
                 }
             }
@@ -206,25 +208,6 @@ final class SpaceReclaimer {
         return database.use(rocks -> rocks.getColumnFamilyMetaData(database.handle(column)).levels().stream()
                 .flatMap(level -> level.files().stream())
                 .toList());
-    }
-
-    /** False if a hold, or the closing, has cut it short. */
-    private boolean compact(KeyRange span) {
-        return database.use(rocks -> {
-            try (CompactRangeOptions options = new CompactRangeOptions()) {
-                options.setExclusiveManualCompaction(false)
-                        .setAllowWriteStall(true)
-                        .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-                rocks.compactRange(database.handle(span.column()), span.from(), span.to(), options);
-                return true;
-            } catch (RocksDBException e) {
-                Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
-                if (code == Status.Code.Incomplete || code == Status.Code.ShutdownInProgress) {
-                    return false;
-                }
-                throw e;
-            }
-        });
     }
 
     private void forget(List<Deleted> done) {

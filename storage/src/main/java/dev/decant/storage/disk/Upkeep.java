@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -60,6 +61,20 @@ final class Upkeep implements AutoCloseable {
 
     void reclaim() {
         forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld));
+        forEachDisk(disk -> disk.smallFiles().merge(budget::isHeld));
+    }
+
+    /** How many disks have a flush, a compaction or reclaiming under way or due. */
+    int busyDisks() {
+        AtomicInteger busy = new AtomicInteger();
+        forEachDisk(disk -> {
+            long jobs = disk.database()
+                    .use(rocks -> rocks.getLongProperty("rocksdb.num-running-flushes")
+                            + rocks.getLongProperty("rocksdb.num-running-compactions")
+                            + rocks.getAggregatedLongProperty("rocksdb.compaction-pending"));
+            busy.addAndGet(jobs > 0 || disk.reclaimer().isBusy() ? 1 : 0);
+        });
+        return busy.get();
     }
 
     /** Compaction that is far behind heeds neither the budget nor a hold, since clients' writes would soon be stopped. */

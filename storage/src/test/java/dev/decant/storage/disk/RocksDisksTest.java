@@ -271,6 +271,20 @@ class RocksDisksTest {
     }
 
     @Test
+    void smallFilesAreMergedOnceTheyAreMany() {
+        RocksDisk disk = machine.open();
+        SmallFiles smallFiles = new SmallFiles(disk.database(), 5);
+        List<Long> counts = new ArrayList<>();
+        for (int i = 0; i < 5; i++) {
+            await(disk.ingest(List.of(disk.stage(Rows.entries("a" + i, 300)))));
+            smallFiles.merge(() -> false);
+            counts.add(property(disk, "rocksdb.num-files-at-level6"));
+        }
+        assertThat(counts).containsExactly(1L, 2L, 3L, 4L, 1L);
+        assertThat(Rows.in(disk)).hasSize(1500);
+    }
+
+    @Test
     void theLibraryIsUnpackedOnceAndAgainIfItIsDamaged() throws IOException {
         Path unpacked = RocksLibrary.unpackInto(folder);
         Path library = unpacked.resolve(Folders.names(unpacked).stream()
