@@ -53,6 +53,28 @@ public enum Safeguard {
     COMPARISON_ADOPTS,
     /** A file is not ingested if one of its keys has been written since it was built. {@code Load} */
     INGEST_HIDES_NOTHING,
+    /** A fill or a step's carry reads a replica that has all that its site's quorum has. {@code Workbench} */
+    READER_COVERS,
+    /** A fill logs the rows that some site's quorum may lack. {@code PieceSender} */
+    STABLE_FILL,
+    /** A shard is filled only once its replica has read it back, and fetched what the digests show it to lack. {@code PieceReceiver} */
+    VERIFY_FILL,
+    /** A carry compares in full unless the keeper covers the replica's lineage. {@code Carrier} */
+    CARRY_CHECKS_FILLS,
+    /** A carry's receipt counts only while the keeper covers its own mark in it. {@code Carrier} */
+    RECEIPT_CHECKED,
+    /** Each replica is carried from as it is purged. {@code Carrier} */
+    REPLICA_HANDS_OVER,
+    /** COPIED passes a barrier on the sources. {@code GroupSteps} */
+    SOURCE_BARRIER,
+    /** A site carries just before it switches. {@code GroupSteps} */
+    SWITCH_CARRY,
+    /** A site confirms nothing beyond PROMOTED before it has switched itself. {@code OrderState} */
+    OWN_SWITCH,
+    /** Rows that reach a copy which is not live are carried without waiting for its purge. {@code GroupTidier} */
+    LATE_CARRY,
+    /** A live shard that a site lacks is copied from another site. {@code LostShards} */
+    FAR_FILL,
     /** A mirroring order's target stays live under a higher order, as it may have been promoted. {@code TableIncarnation} */
     KEEP_SUPERSEDED_LIVE,
     /** A write goes to every live storage. {@code LiveSet} */
@@ -61,7 +83,7 @@ public enum Safeguard {
     READ_BOTH,
     /** What a read returns, it first gives to every live storage. {@code LiveSet} */
     READ_REPAIR,
-    /** Each site sweeps for itself. {@code StepExecutor} */
+    /** Each site sweeps for itself. {@code RingSteps} */
     SWEEP_EVERY_SITE,
     /** A step waits for every site's confirmation of the last. {@code MoveStateMachine} */
     EVERY_SITE_CONFIRMS,
@@ -127,7 +149,7 @@ public enum Safeguard {
     EVERY_REPLICAS_LOG,
     /** A site's earlier writes are in every site's source before any site sweeps. {@code MirrorSynchronizer} */
     SETTLE_BEFORE_MIRRORING,
-    /** Its later ones are in every site's target before the move is consistent. {@code StepExecutor} */
+    /** Its later ones are in every site's target before the move is consistent. {@code RingSteps} */
     COMPARE_SITES,
     /** A shard of the target is compared again if one of its replicas may have lost rows. {@code RowCarrier} */
     TARGETS_LOGS,

@@ -130,6 +130,11 @@ public final class Pacer {
         return priority != WorkPriority.HANDOVER && control.isHeld();
     }
 
+    /** Done when no hold stands in the way. */
+    public CompletableFuture<Void> awaitRelease() {
+        return control.waitWhile(this::isHeld);
+    }
+
     /** Done when neither a hold nor the greatest rate stands in the way. */
     public CompletableFuture<Void> awaitTurn(long bytes) {
         return control.waitWhile(this::isHeld)

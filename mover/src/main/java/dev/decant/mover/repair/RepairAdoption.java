@@ -1,5 +1,7 @@
 package dev.decant.mover.repair;
 
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.membership.MoverMembership;
 import dev.decant.mover.repair.RepairRequests.Open;
 import dev.decant.mover.repair.RepairRequests.State;
 import dev.decant.protocol.port.MetadataPartition;
@@ -15,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * Puts a requested repair back on its site's list when that has lost it, and on the first remaining site's when its own
  * is retired. For that every site has a copy of each request, until its repair has ended.
  */
-record RepairAdoption(RepairContext context) {
+public record RepairAdoption(Ports ports, Settings settings, MoverMembership membership) {
     /** Each is the row of an {@link Open}, under its id and its site. */
     static final MetadataPartition REQUESTS = MetadataPartition.everywhere("repair-requests");
 
@@ -25,23 +27,21 @@ record RepairAdoption(RepairContext context) {
                 .write(REQUESTS, List.of(new MetadataRow(row.key() + " " + site, row.stamp(), row.value())));
     }
 
-    PeriodicTask routine() {
-        Ports ports = context.ports();
+    public PeriodicTask routine() {
         return new PeriodicTask(
                 ports,
-                context.limits()::openOrdersPoll,
-                () -> MetadataReads.all(ports, REQUESTS, context.limits().partitionPageLines())
+                settings.limits()::openOrdersPoll,
+                () -> MetadataReads.all(ports, REQUESTS, settings.limits().partitionPageLines())
                         .thenCompose(requests ->
-                                Async.forEach(requests, context.limits().catalogCalls(), this::attend)));
+                                Async.forEach(requests, settings.limits().catalogCalls(), this::attend)));
     }
 
     private CompletableFuture<Void> attend(MetadataRow request) {
-        Ports ports = context.ports();
         String[] idAndSite = request.key().split(" ", 2);
         String id = idAndSite[0];
-        List<String> sites = context.settings().sites();
+        List<String> sites = settings.sites();
         String home = sites.contains(idAndSite[1]) ? idAndSite[1] : sites.get(0);
-        if (!home.equals(context.settings().site()) || !context.membership().owns(id)) {
+        if (!home.equals(settings.site()) || !membership.owns(id)) {
             return Async.done();
         }
         // The list first: a repair leaves it only after its state says that it has ended.

@@ -17,9 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Repairs as an operator meets them. A mover of the site where one was asked for carries it out. */
 public final class RepairRequests {
@@ -82,10 +80,14 @@ public final class RepairRequests {
     private final Ports ports;
     private final Settings settings;
     private final Catalog catalog;
-    private final SiteClock clock;
+    private final Agreement agreement;
 
     public RepairRequests(Ports ports, Settings settings, Catalog catalog, SiteClock clock) {
-        this.clock = clock;
+        this(ports, settings, catalog, new ClockAgreement(ports, settings, clock));
+    }
+
+    public RepairRequests(Ports ports, Settings settings, Catalog catalog, Agreement agreement) {
+        this.agreement = agreement;
         this.ports = ports;
         this.settings = settings;
         this.catalog = catalog;
@@ -139,10 +141,7 @@ public final class RepairRequests {
 
     /** @param askedAt what the asker's clock showed before it asked. The times then hold by that clock too */
     public CompletableFuture<Map<String, RepairWatermark>> agreement(Optional<Instant> askedAt) {
-        List<String> remaining = settings.sites();
-        return RepairWatermark.unspread(ports, settings.retiredSites())
-                .thenCompose(unspread -> watermarks(
-                        Stream.concat(remaining.stream(), unspread.stream()).toList(), askedAt));
+        return agreement.ofAllSites(askedAt);
     }
 
     /** For one site's writes, in all placements. */
@@ -151,33 +150,12 @@ public final class RepairRequests {
     }
 
     public CompletableFuture<RepairWatermark> agreementOf(String site, Optional<Instant> askedAt) {
-        return watermarks(List.of(site), askedAt).thenApply(all -> RepairWatermark.ofAll(all.values().stream()));
-    }
-
-    private CompletableFuture<Map<String, RepairWatermark>> watermarks(List<String> sites, Optional<Instant> askedAt) {
-        long began = ports.loop().nanos();
-        // One row has both the site's time and its setbacks, so neither shows before the other.
-        return clock.latest()
-                .thenCompose(latest -> RepairWatermark.load(ports, settings, sites, latest.setbackOf(settings.site()))
-                        .thenApply(all -> {
-                            long latestByNow = latest.micros() + (ports.loop().nanos() - began) / 1000;
-                            long behind = askedAt.map(it -> Math.max(0, latest.micros() - 1000 * it.toEpochMilli()))
-                                    .orElse(0L);
-                            Map<String, RepairWatermark> shown = new TreeMap<>();
-                            all.forEach((placement, parts) -> shown.put(
-                                    placement,
-                                    RepairWatermark.ofAll(parts.stream().map(it -> it.shown(latestByNow, behind)))));
-                            return shown;
-                        }));
+        return agreement.ofSite(site, askedAt).thenApply(all -> RepairWatermark.ofAll(all.values().stream()));
     }
 
     /** Whether this site's writes, to any placement, are far ahead of their repair. */
     public CompletableFuture<Boolean> hasBacklog() {
-        return RepairWatermark.load(ports, settings, List.of(settings.site()), 0)
-                .thenApply(parts -> parts.values().stream()
-                        .flatMap(List::stream)
-                        .flatMap(part -> part.waitingFor().stream())
-                        .anyMatch(reason -> reason.contains(RepairWatermark.BACKLOG)));
+        return agreement.hasBacklog();
     }
 
     static MetadataRow lineOf(Open repair, State state) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs this mover's share of its site's repairs, and tells them when a cut has healed. */
-public final class RepairScheduler {
+public final class RepairScheduler implements Repairs {
     /** A repair that runs for as long as this mover owns it. */
     interface Task {
         PeriodicTask routine();
@@ -68,11 +68,12 @@ public final class RepairScheduler {
         this.urgent = new FullRepair(
                 context,
                 new Pacer(ports, limits, background, WorkPriority.MOVE, () -> 0, limits::urgentRepairBytesPerSecond));
-        this.requested = new RequestedRepairRunner(context, urgent);
+        this.requested = new RequestedRepairRunner(ports, limits, membership, urgent::ofTables);
         this.sharing = new PeriodicTask(ports, limits::lately, this::share);
         this.probing = new PeriodicTask(ports, limits::lately, this::probe);
     }
 
+    @Override
     public List<PeriodicTask> routines() {
         PeriodicTask tellingTime = new PeriodicTask(
                 ports,
@@ -87,34 +88,40 @@ public final class RepairScheduler {
                 tellingTime,
                 requested.routine(),
                 new RetirementRepair(context, urgent, () -> furtherPartitions.get()).routine(),
-                new RepairAdoption(context).routine());
+                new RepairAdoption(ports, settings, context.membership()).routine());
     }
 
     /** For after its routines have been stopped. */
+    @Override
     public void stop() {
         tasks.values().forEach(task -> task.routine().stop());
     }
 
     /** By the clock that this mover watches, so with any setback that it has seen and not yet noted. */
+    @Override
     public CompletableFuture<Map<String, RepairWatermark>> agreement() {
         return new RepairRequests(ports, settings, context.catalog(), context.clock()).agreement();
     }
 
+    @Override
     public RepairCounts counts() {
         return context.counts();
     }
 
     /** Names the partitions, beyond the protocol's own, that every site must come to have whole. */
+    @Override
     public void keepSettled(Supplier<List<MetadataPartition>> further) {
         furtherPartitions = further;
     }
 
     /** For partitions that have to be found before they can be settled. It ends each round, which fails if it does. */
+    @Override
     public void afterSettling(Supplier<CompletableFuture<Void>> work) {
         furtherWork = work;
     }
 
     /** For what cannot wait. One mover of the site does it, every few seconds while most of the catalog is out of reach. */
+    @Override
     public void whileUnsettled(Supplier<CompletableFuture<Void>> work) {
         workAmongFew = work;
     }

@@ -9,6 +9,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -27,13 +28,18 @@ import java.util.stream.Stream;
  *
  * @param micros every site has every write that was acknowledged before this time. Zero if no such time is known
  * @param waitingFor what holds it back, beyond the time between two rounds
+ * @param age how long ago that time was, by monotonic clocks. Only Decant's own store measures it
  */
-public record RepairWatermark(long micros, Optional<String> waitingFor) {
+public record RepairWatermark(long micros, Optional<String> waitingFor, Optional<Duration> age) {
     public static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-agreement");
     public static final RepairWatermark UNKNOWN = new RepairWatermark(0, Optional.empty());
 
     /** Servers slow imports while their site's reason has these words, so they are part of the format. */
     static final String BACKLOG = "a backlog of writes";
+
+    public RepairWatermark(long micros, Optional<String> waitingFor) {
+        this(micros, waitingFor, Optional.empty());
+    }
 
     public Optional<Instant> upTo() {
         return micros == 0 ? Optional.empty() : Optional.of(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
@@ -65,7 +71,8 @@ public record RepairWatermark(long micros, Optional<String> waitingFor) {
                 parts.sorted(Comparator.comparingLong(RepairWatermark::micros)).toList();
         return new RepairWatermark(
                 sorted.isEmpty() ? 0 : sorted.get(0).micros,
-                sorted.stream().flatMap(it -> it.waitingFor.stream()).findFirst());
+                sorted.stream().flatMap(it -> it.waitingFor.stream()).findFirst(),
+                sorted.stream().findFirst().flatMap(RepairWatermark::age));
     }
 
     /**

@@ -2,6 +2,8 @@ package dev.decant.mover.repair;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.membership.MoverMembership;
 import dev.decant.mover.repair.RepairRequests.Open;
 import dev.decant.mover.repair.RepairRequests.State;
 import dev.decant.protocol.catalog.OrderRank;
@@ -26,7 +28,12 @@ import java.util.function.BooleanSupplier;
  * A mover's side of {@link RepairRequests}. Repairs of the same tables that wait together share one <em>reading</em>. A
  * reading's id is made after all its repairs were asked for, so whatever any mover has read under that id answers for each.
  */
-final class RequestedRepairRunner {
+public final class RequestedRepairRunner {
+    /** Repairs the tables, or all of them. It leaves the repair running if that is no longer wanted. */
+    public interface Reader {
+        CompletableFuture<State> read(String reading, Optional<List<String>> tables, BooleanSupplier wanted);
+    }
+
     /** By repair, the id of its reading, so that any mover goes on from that one's checkpoints. */
     private static final MetadataPartition READINGS = MetadataPartition.ofSite("repair-readings");
 
@@ -35,22 +42,24 @@ final class RequestedRepairRunner {
     /** With one, a repair would wait for all of a reading that began just before it. More would only read the same again. */
     private static final int READINGS_OF_THE_SAME_TABLES = 2;
 
-    private final RepairContext context;
+    private final Limits limits;
+    private final MoverMembership membership;
     private final Ports ports;
-    private final FullRepair full;
+    private final Reader reader;
     private final PeriodicTask polls;
 
     /** The repairs of each reading that is under way. */
     private final Map<String, List<Open>> running = new HashMap<>();
 
-    RequestedRepairRunner(RepairContext context, FullRepair full) {
-        this.context = context;
-        this.ports = context.ports();
-        this.full = full;
-        this.polls = new PeriodicTask(ports, context.limits()::heartbeat, this::poll);
+    public RequestedRepairRunner(Ports ports, Limits limits, MoverMembership membership, Reader reader) {
+        this.ports = ports;
+        this.limits = limits;
+        this.membership = membership;
+        this.reader = reader;
+        this.polls = new PeriodicTask(ports, limits::heartbeat, this::poll);
     }
 
-    PeriodicTask routine() {
+    public PeriodicTask routine() {
         return polls;
     }
 
@@ -103,15 +112,15 @@ final class RequestedRepairRunner {
             return;
         }
         BooleanSupplier wanted = () -> repairs.stream().anyMatch(open -> isMine(open.id()));
-        Async.call(() -> full.ofTables(reading, repairs.get(0).tables(), wanted))
+        Async.call(() -> reader.read(reading, repairs.get(0).tables(), wanted))
                 .thenCompose(state -> state == State.RUNNING
                         ? Async.done()
-                        : Async.forEach(repairs, context.limits().catalogCalls(), open -> end(open, state)))
+                        : Async.forEach(repairs, limits.catalogCalls(), open -> end(open, state)))
                 .whenComplete((ended, failure) -> running.remove(reading));
     }
 
     private boolean isMine(String id) {
-        return polls.isStarted() && context.membership().owns(id);
+        return polls.isStarted() && membership.owns(id);
     }
 
     private CompletableFuture<Void> end(Open open, State state) {
@@ -126,7 +135,7 @@ final class RequestedRepairRunner {
     }
 
     private CompletableFuture<List<MetadataRow>> all(MetadataPartition partition) {
-        return MetadataReads.all(ports, partition, context.limits().partitionPageLines());
+        return MetadataReads.all(ports, partition, limits.partitionPageLines());
     }
 
     private static MetadataRow rowOf(String repair, String reading) {

@@ -1,5 +1,6 @@
 package dev.decant.operations.role;
 
+import dev.decant.mover.agreement.AgreementBoard;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.catalog.BatchingMetadataStore;
@@ -28,6 +29,10 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.catalog.StoreClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -41,17 +46,26 @@ public final class ServerRole {
     private final RepairRequests repairs;
     private final TableUsage usage;
     private final SiteRegistry sites;
-    private final PeriodicTask sitePolls;
-    private final PeriodicTask tellingTime;
+    private final List<PeriodicTask> routines = new ArrayList<>();
+
     private final PlacementRegistry placements;
-    private final PeriodicTask noticingPlacements;
     private final PlanCommands plans;
     private final BatchCommands batches;
 
+    /** On Cassandra. */
     public ServerRole(Ports ports, Settings settings) {
+        this(ports, settings, Optional.empty());
+    }
+
+    /** On Decant's own store, with the ports of {@link StorePorts}. */
+    public ServerRole(Ports ports, Settings settings, StoreClient client) {
+        this(ports, settings, Optional.of(client));
+    }
+
+    private ServerRole(Ports ports, Settings settings, Optional<StoreClient> client) {
         Limits limits = settings.limits();
         sites = settings.siteRegistry();
-        sitePolls = sites.routine(limits::serversSitePoll);
+        routines.add(sites.routine(limits::serversSitePoll));
         String run = HeartbeatTable.newRun(ports, settings.name());
         BatchingDelay batchingDelay = new BatchingDelay(limits::serversBatchDelay);
         CatalogAccess catalogAccess = CatalogAccess.open(BatchingMetadataStore.over(ports, batchingDelay), limits, run);
@@ -66,12 +80,23 @@ public final class ServerRole {
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);
         moves = new MoveCommands(ports, settings, catalogAccess, commandQueue);
-        SiteClock clock = new SiteClock(ports, settings);
-        repairs = new RepairRequests(ports, settings, catalogAccess.catalog(), clock);
-        tellingTime = new PeriodicTask(ports, limits::lately, () -> isReady() ? clock.watchAsServer() : Async.done());
 
         placements = settings.placements();
-        noticingPlacements = RepairWatermark.noticingPlacements(ports, settings);
+        routines.add(placements.routine());
+        if (client.isPresent()) {
+            repairs = new RepairRequests(
+                    ports, settings, catalogAccess.catalog(), new AgreementBoard(ports, settings, client.get()));
+            routines.addAll(List.of(usage.routine(), cache.routine()));
+        } else {
+            SiteClock clock = new SiteClock(ports, settings);
+            repairs = new RepairRequests(ports, settings, catalogAccess.catalog(), clock);
+            routines.addAll(List.of(
+                    RepairWatermark.noticingPlacements(ports, settings),
+                    usage.routine(),
+                    cache.routine(),
+                    new PeriodicTask(ports, limits::lately, () -> isReady() ? clock.watchAsServer() : Async.done())));
+        }
+
         StorageSizer sizer = new StorageSizer(ports, limits, placements);
         plans = new PlanCommands(
                 ports.loop(),
@@ -82,12 +107,7 @@ public final class ServerRole {
     }
 
     public void start() {
-        sitePolls.start();
-        placements.routine().start();
-        noticingPlacements.start();
-        usage.routine().start();
-        cache.routine().start();
-        tellingTime.start();
+        routines.forEach(PeriodicTask::start);
         lease.start();
     }
 
@@ -97,12 +117,7 @@ public final class ServerRole {
 
     /** Gives up the lease, so that no handshake waits for this server. Requests still under way will fail. */
     public CompletableFuture<Void> stop() {
-        sitePolls.stop();
-        tellingTime.stop();
-        placements.routine().stop();
-        noticingPlacements.stop();
-        usage.routine().stop();
-        cache.routine().stop();
+        routines.forEach(PeriodicTask::stop);
         return lease.giveUp();
     }
 

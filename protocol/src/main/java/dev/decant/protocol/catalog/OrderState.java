@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import dev.decant.protocol.Safeguard;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -88,9 +89,14 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
 
     /** A mover of an earlier version only confirms. */
     boolean hasSwitched(String site) {
-        return reached(Step.EXPIRED)
+        // Cassandra's fence stands on every node before the others go on, so there no retired site hears of an expiry.
+        boolean isOnGroups = order.target().filter(it -> !it.runs().isEmpty()).isPresent();
+        return (reached(Step.EXPIRED) && !(isOnGroups && Safeguard.OWN_SWITCH.holds()))
                 || facts.contains(new Fact.Switched(rank(), site))
-                || confirmation(Step.PROMOTED, site).isPresent();
+                || facts.stream()
+                        .anyMatch(fact -> fact instanceof Fact.Confirmed it
+                                && it.step().isAtLeast(Step.PROMOTED)
+                                && it.site().equals(site));
     }
 
     public boolean isHeld() {

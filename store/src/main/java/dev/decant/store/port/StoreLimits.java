@@ -21,6 +21,21 @@ public interface StoreLimits {
         return 1 << 20;
     }
 
+    /** A fill sends its rows in pieces of this size, each of which becomes a file. */
+    default int pieceBytes() {
+        return 8 << 20;
+    }
+
+    /** The rows that one digest of a fill's verification stands for. */
+    default int leafRows() {
+        return 32;
+    }
+
+    /** The entries of the log that a carry takes at a time. */
+    default int carriedKeys() {
+        return 4096;
+    }
+
     /** The rest before something that failed is tried again. */
     default Duration retryAfter() {
         return Duration.ofMillis(200);

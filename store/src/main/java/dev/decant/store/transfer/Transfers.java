@@ -1,27 +1,186 @@
 package dev.decant.store.transfer;
 
-import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.port.Disks;
 import dev.decant.store.port.NodePorts;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.Quorums;
 import dev.decant.store.replica.LocalReplica;
+import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.replica.ShardCopier;
+import dev.decant.store.transfer.TransferCalls.AskInventory;
+import dev.decant.store.transfer.TransferCalls.Heads;
+import dev.decant.store.transfer.TransferCalls.Held;
+import dev.decant.store.transfer.TransferCalls.Inventory;
+import dev.decant.store.transfer.TransferCalls.Outcome;
+import dev.decant.store.transfer.TransferCalls.Usage;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Answers the calls of moves, on one node. */
 public final class Transfers implements ShardCopier {
-    public Transfers(NodePorts ports, StoreLimits limits, Quorums quorums) {}
+    private static final int COPIES_AT_ONCE = 16;
+    private static final int SHARDS_PER_PAGE = 4096;
 
-    public void serve(Handlers nodeHandlers) {}
+    private final NodePorts ports;
+    private final StoreLimits limits;
+    private final Quorums quorums;
+    private final MarkReader marks;
+    private final Deliveries deliveries;
+    private final Map<ReplicaId, LocalReplica> runs = new TreeMap<>();
 
-    public void serve(LocalReplica run) {}
+    public Transfers(NodePorts ports, StoreLimits limits, Quorums quorums) {
+        this.ports = ports;
+        this.limits = limits;
+        this.quorums = quorums;
+        this.marks = new MarkReader(quorums, limits);
+        this.deliveries = new Deliveries(ports.loop(), limits);
+    }
+
+    public void serve(Handlers nodeHandlers) {
+        long clock = ports.loop().random().nextLong();
+        long began = ports.loop().nanos();
+        answer(
+                nodeHandlers,
+                TransferCalls.UPTIME,
+                nothing -> new Moment.Reading(clock, ports.loop().nanos() - began));
+        answer(nodeHandlers, TransferCalls.USAGE, ask -> usageOf(ask.groups()));
+        answer(nodeHandlers, TransferCalls.POLICY, policy -> {
+            NodeLoad load = ports.workers()
+                    .follow(new BackgroundPolicy(
+                            policy.shareStamp(), policy.sharePercent(), policy.holdStamp(), policy.holdMillis()));
+            return new TransferCalls.Spending(load.requests(), load.budget(), load.network(), load.waiting());
+        });
+    }
+
+    public void serve(LocalReplica run) {
+        runs.put(run.self().id(), run);
+        Workbench bench = benchOf(run);
+        PieceSender sender = new PieceSender(bench, deliveries);
+        PieceReceiver receiver = new PieceReceiver(bench);
+        Carrier carrier = new Carrier(bench);
+        ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
+        desk.on(TransferCalls.SEND, sender::send);
+        desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
+        desk.on(TransferCalls.VERIFY, receiver::verify);
+        desk.on(TransferCalls.CARRY, carrier::carry);
+        desk.on(
+                TransferCalls.PURGE,
+                (purge, wanted) ->
+                        carrier.purge(purge, wanted).whenComplete((outcome, failure) -> receiver.forget(purge.from())));
+        // Clients wait for it.
+        desk.on(
+                TransferCalls.RESTORE,
+                (restore, wanted) -> new ShardCopy(bench, restore.from(), Optional.empty(), wanted)
+                        .of(restore.shard())
+                        .thenApply(copied -> Outcome.DONE));
+
+        Handlers handlers = run.handlers();
+        handlers.on(TransferCalls.MEND, (site, mend) -> sender.mend(mend));
+        handlers.on(
+                TransferCalls.OPEN,
+                (site, open) ->
+                        run.markFilled(open.shard(), open.table(), Lineage.NONE).thenApply(opened -> Call.NOTHING));
+        handlers.on(
+                TransferCalls.HEADS, (site, read) -> bench.read(Optional.empty(), snapshot -> heads(snapshot, read)));
+        handlers.on(TransferCalls.KEEP, (site, write) -> {
+            Workbench.requireFilled(run.shard(write.shard()));
+            write.rows().forEach(row -> Pages.requireIntact(write.shard(), row));
+            return run.write(write.shard(), write.rows(), false)
+                    .thenApply(written -> new Heads(run.vector(), List.of()));
+        });
+        answer(handlers, TransferCalls.RECEIPT, receipt -> {
+            carrier.keep(receipt);
+            return Call.NOTHING;
+        });
+        answer(
+                handlers,
+                TransferCalls.RECORDS,
+                ask -> new ReplicaCalls.Marks(
+                        run.vector(), ask.shards().stream().map(run::shard).toList()));
+        answer(
+                handlers,
+                TransferCalls.SIZES,
+                ask -> new TransferCalls.Sizes(
+                        ask.shards().stream().map(run::sizeOf).toList()));
+        answer(handlers, TransferCalls.INVENTORY, ask -> inventory(run, ask));
+    }
 
     @Override
     public CompletableFuture<Void> copy(LocalReplica to, Holder from, List<Shard> shards, boolean isUrgent) {
-        return CompletableFuture.failedFuture(new Unavailable("shards cannot be copied yet"));
+        Optional<WorkPriority> pace = isUrgent ? Optional.empty() : Optional.of(WorkPriority.REPAIR);
+        return Async.forEach(shards, COPIES_AT_ONCE, new ShardCopy(benchOf(to), from, pace, to::isOpen)::of);
+    }
+
+    private Workbench benchOf(LocalReplica run) {
+        return new Workbench(run, ports, limits, quorums, marks, new Errands(quorums.peers(), limits));
+    }
+
+    private static <Q extends Record, A extends Record> void answer(
+            Handlers handlers, Call<Q, A> call, Function<Q, A> atOnce) {
+        handlers.on(call, (site, request) -> CompletableFuture.completedFuture(atOnce.apply(request)));
+    }
+
+    private static Heads heads(ReplicaSnapshot snapshot, ReplicaCalls.Read read) {
+        Workbench.requireFilled(snapshot.shard(read.shard()));
+        return new Heads(
+                snapshot.vector(),
+                read.keys().stream()
+                        .flatMap(key -> snapshot.get(read.shard(), key).stream())
+                        .filter(Row::isIntact)
+                        .map(Row::head)
+                        .toList());
+    }
+
+    private static Inventory inventory(LocalReplica run, AskInventory ask) {
+        boolean isSameRun = ask.run() == run.voice().run();
+        List<Held> held = run.shards().stream()
+                .filter(it -> it.state() != ShardState.PURGED)
+                .filter(it -> ask.after().isEmpty()
+                        || it.shard().compareTo(ask.after().get()) > 0)
+                .filter(it ->
+                        !isSameRun || it.state().isSealed() || !ask.since().covers(run.lastLogged(it.shard())))
+                .limit(SHARDS_PER_PAGE)
+                .map(it -> new Held(it.shard(), it.state(), it.table()))
+                .toList();
+        return new Inventory(run.vector(), held, held.size() == SHARDS_PER_PAGE);
+    }
+
+    /** The disk knows only the sum, which is dealt out by the groups' sizes before compression. */
+    private Usage usageOf(List<Long> groups) {
+        Set<Long> asked = new HashSet<>(groups);
+        long theirs = 0;
+        long all = 0;
+        for (LocalReplica run : runs.values()) {
+            if (run.isOpen()) {
+                long size = 1
+                        + run.shards().stream()
+                                .filter(it -> it.state() != ShardState.PURGED)
+                                .mapToLong(it -> run.sizeOf(it.shard()))
+                                .sum();
+                theirs += asked.contains(run.self().id().group()) ? size : 0;
+                all += size;
+            }
+        }
+        Disks.Space space = ports.disks().space();
+        return new Usage((long) ((double) space.usedBytes() * theirs / Math.max(1, all)), space.freeBytes());
     }
 }

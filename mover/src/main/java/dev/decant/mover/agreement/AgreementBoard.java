@@ -1,0 +1,228 @@
+package dev.decant.mover.agreement;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.repair.Agreement;
+import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.call.Call;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Tag;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.transfer.Barriers;
+import dev.decant.store.transfer.Moment;
+import dev.decant.store.transfer.TransferCalls;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Where the sites tell each other how far they have come, with no wall clock. Each site keeps posting a <em>beacon</em>: a
+ * {@link Moment} by its own catalog nodes' monotonic clocks. Another reads the beacons, <em>then</em> passes a barrier, and echoes
+ * them. Any site can tell the age of its own beacon in that echo.
+ */
+public final class AgreementBoard implements Agreement {
+    /** Stands in the place of a placement, and can be the name of none. */
+    static final String CATALOG = "!catalog";
+
+    private static final MetadataPartition BEACONS = MetadataPartition.everywhere("beacons");
+    private static final MetadataPartition ECHOES = MetadataPartition.everywhere("echoes");
+    private static final String URGENT = " asks";
+
+    /** The writes to a placement that one site acknowledged, as another site, or the same, has them. */
+    record Flow(String placement, String from, String to) {
+        String key() {
+            return placement + " " + from + " " + to;
+        }
+    }
+
+    /**
+     * @param beacons clients can read all of the flow that was acknowledged before any of these
+     * @param waitingFor why there are no later ones, or empty
+     */
+    public record Echo(@Tag(1) List<Moment> beacons, @Tag(2) String waitingFor) {
+        static final Echo NONE = new Echo(List.of(), "");
+
+        /** Negative if it is later than that moment. */
+        Optional<Duration> ageAt(Moment moment) {
+            return beacons.stream().flatMap(it -> moment.since(it).stream()).min(Comparator.naturalOrder());
+        }
+    }
+
+    /** @param urgency changes whenever a repair waits for an echo */
+    record Beacons(List<Moment> moments, long urgency) {}
+
+    private final Ports ports;
+    private final Settings settings;
+    private final StoreClient store;
+
+    public AgreementBoard(Ports ports, Settings settings, StoreClient store) {
+        this.ports = ports;
+        this.settings = settings;
+        this.store = store;
+    }
+
+    /** Some moment during this call, by as many of the clocks as answer soon. */
+    CompletableFuture<Moment> now() {
+        return store.directory().group(Group.CATALOG).thenCompose(catalog -> {
+            List<Moment.Reading> readings = new ArrayList<>();
+            CompletableFuture<Moment> moment = new CompletableFuture<>();
+            Runnable end = () -> moment.complete(new Moment(List.copyOf(readings)));
+            Async.map(
+                            catalog.candidatesIn(settings.site()),
+                            holder -> store.quorums()
+                                    .peers()
+                                    .call(
+                                            holder.node(),
+                                            TransferCalls.UPTIME,
+                                            Call.NOTHING,
+                                            store.limits().callTimeout())
+                                    .thenAccept(reading -> {
+                                        readings.add(reading);
+                                        if (readings.size() == 1) {
+                                            ports.loop().after(store.limits().retryAfter(), end);
+                                        }
+                                    }))
+                    .whenComplete((all, failure) -> {
+                        if (failure != null && readings.isEmpty()) {
+                            moment.completeExceptionally(failure);
+                        } else {
+                            end.run();
+                        }
+                    });
+            return moment;
+        });
+    }
+
+    CompletableFuture<Moment> postBeacon(boolean isUrgent) {
+        return now().thenCompose(moment -> replace(BEACONS, settings.site() + (isUrgent ? URGENT : ""), last -> moment)
+                .thenApply(posted -> moment));
+    }
+
+    CompletableFuture<Beacons> beacons() {
+        return all(BEACONS)
+                .thenApply(rows -> new Beacons(
+                        rows.stream()
+                                .map(it -> Tagged.decode(Moment.class, it.value()))
+                                .toList(),
+                        rows.stream()
+                                .filter(it -> it.key().endsWith(URGENT))
+                                .mapToLong(MetadataRow::stamp)
+                                .sum()));
+    }
+
+    CompletableFuture<Void> echo(Flow flow, List<Moment> beacons) {
+        return replace(ECHOES, flow.key(), last -> new Echo(beacons, ""));
+    }
+
+    CompletableFuture<Void> explain(Flow flow, String waitingFor) {
+        return replace(
+                ECHOES,
+                flow.key(),
+                last -> new Echo(last.map(AgreementBoard::echoOf).orElse(Echo.NONE).beacons, waitingFor));
+    }
+
+    CompletableFuture<Function<Flow, Echo>> echoes() {
+        return all(ECHOES).thenApply(rows -> {
+            Map<String, Echo> byKey = rows.stream().collect(Collectors.toMap(MetadataRow::key, AgreementBoard::echoOf));
+            return flow -> byKey.getOrDefault(flow.key(), Echo.NONE);
+        });
+    }
+
+    /** From those sites to every other. A site that is alone still has its old copies to carry from. */
+    Stream<Flow> flows(String placement, List<String> from) {
+        List<String> sites = settings.sites();
+        return from.stream()
+                .flatMap(one -> sites.stream()
+                        .filter(other -> sites.size() == 1 || !other.equals(one))
+                        .map(other -> new Flow(placement, one, other)));
+    }
+
+    @Override
+    public CompletableFuture<Map<String, RepairWatermark>> ofAllSites(Optional<Instant> askedAt) {
+        return of(settings.sites(), askedAt);
+    }
+
+    @Override
+    public CompletableFuture<Map<String, RepairWatermark>> ofSite(String site, Optional<Instant> askedAt) {
+        return of(List.of(site), askedAt);
+    }
+
+    /** The time is taken before the age, so that their difference errs on the early side. */
+    private CompletableFuture<Map<String, RepairWatermark>> of(List<String> from, Optional<Instant> askedAt) {
+        return echoes().thenCompose(echoes -> {
+            long micros = askedAt.map(it -> 1000 * it.toEpochMilli()).orElseGet(store::micros);
+            return now().thenApply(now -> {
+                Map<String, RepairWatermark> all = new TreeMap<>();
+                for (Placement placement : placements()) {
+                    all.put(
+                            placement.name(),
+                            RepairWatermark.ofAll(flows(placement.name(), from)
+                                    .map(flow -> watermark(flow, echoes.apply(flow), now, micros))));
+                }
+                return all;
+            });
+        });
+    }
+
+    private RepairWatermark watermark(Flow flow, Echo echo, Moment now, long micros) {
+        Optional<Duration> age = echo.ageAt(now);
+        boolean isOverdue = age.filter(
+                        it -> it.compareTo(settings.limits().repairRound().multipliedBy(3)) > 0)
+                .isPresent();
+        return new RepairWatermark(
+                age.map(it -> Math.max(0, micros - it.toNanos() / 1000 - 1)).orElse(0L),
+                Optional.of(echo.waitingFor)
+                        .filter(it -> !it.isEmpty())
+                        .or(() -> Optional.of("news from a mover of " + flow.to).filter(it -> isOverdue)),
+                age);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasBacklog() {
+        return echoes().thenApply(echoes -> placements().stream()
+                .flatMap(it -> flows(it.name(), List.of(settings.site())))
+                .anyMatch(flow -> echoes.apply(flow).waitingFor.contains(Barriers.BACKLOG)));
+    }
+
+    List<Placement> placements() {
+        return settings.placements().all().stream()
+                .filter(it -> !it.groups().isEmpty())
+                .toList();
+    }
+
+    /** Of two that race either may stay, as each is true by itself. */
+    private CompletableFuture<Void> replace(
+            MetadataPartition partition, String key, Function<Optional<MetadataRow>, Record> next) {
+        return MetadataReads.line(ports, partition, key)
+                .thenCompose(last -> ports.metadata()
+                        .write(
+                                partition,
+                                List.of(new MetadataRow(
+                                        key,
+                                        last.map(MetadataRow::stamp).orElse(0L) + 1,
+                                        Tagged.encode(next.apply(last))))));
+    }
+
+    private CompletableFuture<List<MetadataRow>> all(MetadataPartition partition) {
+        return MetadataReads.all(ports, partition, settings.limits().partitionPageLines());
+    }
+
+    private static Echo echoOf(MetadataRow row) {
+        return Tagged.decode(Echo.class, row.value());
+    }
+}

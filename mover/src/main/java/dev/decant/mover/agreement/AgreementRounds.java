@@ -1,0 +1,152 @@
+package dev.decant.mover.agreement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.mover.agreement.AgreementBoard.Flow;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.GroupTidier;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.mover.repair.RepairAdoption;
+import dev.decant.mover.repair.RepairCounts;
+import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.mover.repair.Repairs;
+import dev.decant.mover.repair.RequestedRepairRunner;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.format.Group;
+import dev.decant.store.transfer.Barriers;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A mover's share of keeping the {@link AgreementBoard} up to date. Each flow has its own rounds, so a lost site holds up no other. */
+public final class AgreementRounds implements Repairs {
+    private static final int GROUPS_AT_ONCE = 64;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final MoverMembership membership;
+    private final AgreementBoard board;
+    private final Barriers barriers;
+    private final GroupTidier tidier;
+    private final PeriodicTask sharing;
+    private final List<PeriodicTask> routines;
+    private final Map<Flow, PeriodicTask> rounds = new LinkedHashMap<>();
+    private final RepairCounts counts = new RepairCounts();
+    private long urgency;
+
+    public AgreementRounds(
+            Ports ports,
+            Settings settings,
+            MoverMembership membership,
+            AgreementBoard board,
+            Barriers barriers,
+            GroupTidier tidier) {
+        this.ports = ports;
+        this.settings = settings;
+        this.membership = membership;
+        this.board = board;
+        this.barriers = barriers;
+        this.tidier = tidier;
+        Limits limits = settings.limits();
+        this.sharing = new PeriodicTask(ports, limits::heartbeat, this::share);
+        this.routines = List.of(
+                sharing,
+                new PeriodicTask(
+                        ports,
+                        limits::lately,
+                        () -> membership.owns("beacon") ? board.postBeacon(false) : Async.done()),
+                new RequestedRepairRunner(
+                                ports,
+                                limits,
+                                membership,
+                                (reading, tables, wanted) ->
+                                        new BarrierRepair(ports, settings, board, barriers, tables).run(wanted))
+                        .routine(),
+                new RepairAdoption(ports, settings, membership).routine());
+    }
+
+    @Override
+    public List<PeriodicTask> routines() {
+        return routines;
+    }
+
+    @Override
+    public void stop() {
+        rounds.values().forEach(PeriodicTask::stop);
+    }
+
+    @Override
+    public CompletableFuture<Map<String, RepairWatermark>> agreement() {
+        return board.ofAllSites(Optional.empty());
+    }
+
+    @Override
+    public RepairCounts counts() {
+        return counts;
+    }
+
+    private CompletableFuture<Void> share() {
+        List<Flow> own = Stream.concat(
+                        Stream.of(AgreementBoard.CATALOG),
+                        board.placements().stream().map(Placement::name))
+                .filter(name -> membership.owns("groups of " + name))
+                .flatMap(name -> settings.sites().stream().map(from -> new Flow(name, from, settings.site())))
+                .toList();
+        for (Flow flow : List.copyOf(rounds.keySet())) {
+            if (!own.contains(flow)) {
+                requireNonNull(rounds.remove(flow)).stop();
+            }
+        }
+        for (Flow flow : own) {
+            if (!rounds.containsKey(flow)) {
+                boolean[] hasEchoed = {false};
+                PeriodicTask task = new PeriodicTask(
+                        ports,
+                        () -> hasEchoed[0]
+                                ? settings.limits().repairRound()
+                                : settings.limits().lately(),
+                        () -> round(flow).whenComplete((ofAll, failure) -> hasEchoed[0] = failure == null && ofAll));
+                rounds.put(flow, task);
+                task.start();
+            }
+        }
+        return own.isEmpty()
+                ? Async.done()
+                : board.beacons().thenAccept(beacons -> {
+                    if (beacons.urgency() != urgency) {
+                        urgency = beacons.urgency();
+                        List.copyOf(rounds.values()).forEach(PeriodicTask::hurry);
+                    }
+                });
+    }
+
+    /** Says whether every site had posted a beacon. */
+    private CompletableFuture<Boolean> round(Flow flow) {
+        // A table's facts come by the catalog, and say which of its copies clients read.
+        return board.beacons()
+                .thenCompose(beacons -> barriers.pass(Group.CATALOG, flow.from())
+                        .thenCompose(passed -> Async.forEach(
+                                board.placements().stream()
+                                        .filter(it -> it.name().equals(flow.placement()))
+                                        .toList(),
+                                1,
+                                placement -> Async.forEach(
+                                                placement.groups(),
+                                                GROUPS_AT_ONCE,
+                                                group -> barriers.pass(group, flow.from()))
+                                        .thenCompose(covered -> tidier.tidy(placement))))
+                        .thenCompose(tidied -> board.echo(flow, beacons.moments()))
+                        .thenApply(echoed ->
+                                beacons.moments().size() >= settings.sites().size()))
+                .exceptionallyCompose(failure -> board.explain(
+                                flow, String.valueOf(Async.cause(failure).getMessage()))
+                        .thenCompose(explained -> CompletableFuture.failedFuture(failure)));
+    }
+}

@@ -1,0 +1,18 @@
+package dev.decant.mover.copy;
+
+import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.HashRange;
+import java.util.concurrent.CompletableFuture;
+
+/** Does one pass, a chunk at a time. */
+public interface ChunkCopier {
+    /** About the most that the next chunk will cover. */
+    long reach(boolean first);
+
+    /** Whether it fills the target, and does not only compare. */
+    boolean copies();
+
+    /** Covers the start of the range, about {@code reach} bytes of it. */
+    CompletableFuture<BulkTransfer.Chunk> next(HashRange rest, long reach, WorkPriority priority);
+}

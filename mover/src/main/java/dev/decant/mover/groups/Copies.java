@@ -1,0 +1,159 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.copy.PassRunner;
+import dev.decant.mover.groups.StorageOwners.Owner;
+import dev.decant.mover.pacing.Pacer;
+import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.move.MoveTask;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.TransferCalls;
+import dev.decant.store.transfer.TransferCalls.Carry;
+import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** What a mover has this site's replicas do to a whole storage: open it, fill it, carry from it, and purge it. */
+public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes) {
+    static final int SHARDS_AT_ONCE = 16;
+
+    /** Fills the storage with nothing. All that it gets from then on is logged, so it needs no lineage. */
+    CompletableFuture<Void> open(Owner owner, Storage storage) {
+        return owners.record(storage, owner)
+                .thenCompose(recorded -> forEachShard(storage, shard -> open(owner.table(), shard)));
+    }
+
+    CompletableFuture<?> open(String table, Shard shard) {
+        return replicas.store()
+                .quorums()
+                .askAll(shard.group(), replicas.site(), TransferCalls.OPEN, new TransferCalls.Open(shard, table));
+    }
+
+    /** Done when a quorum serves every shard of the target. Gives what the load went through. */
+    CompletableFuture<CopyTotals> fill(MoveTask task, Storage from, Storage to) {
+        String move = task.order().moveId();
+        RangePass load = new RangePass(
+                task.table(), move, Step.CREATED.toString(), RangePass.Kind.LOAD, from, to, HashRange.ALL);
+        return owners.record(to, Owner.of(task))
+                .thenCompose(recorded -> loadAndVerify(load, task::isWanted))
+                // The checkpoints may speak of disks that are gone.
+                .thenCompose(tally -> forEachShard(
+                                to,
+                                shard -> requireFilled(shard)
+                                        .exceptionallyCompose(failure -> replicas.marks()
+                                                .ofUnsealed(replicas.site(), shard)
+                                                .thenCompose(answered -> fillAgain(
+                                                        task.table(), move, from, to, shard, task::isWanted))))
+                        .thenApply(filled -> tally));
+    }
+
+    CompletableFuture<Void> fillAgain(
+            String table, String job, Storage from, Storage to, Shard shard, BooleanSupplier wanted) {
+        String label =
+                "again-" + Long.toHexString(replicas.store().loop().random().nextLong());
+        RangePass load = new RangePass(table, job, label, RangePass.Kind.LOAD, from, to, shard.range());
+        replicas.store()
+                .events()
+                .record(Event.FILL_REPEATED, load.subject(), "group " + Group.nameOf(shard.group()) + " of " + to);
+        return loadAndVerify(load, wanted).thenCompose(tally -> requireFilled(shard));
+    }
+
+    private CompletableFuture<CopyTotals> loadAndVerify(RangePass load, BooleanSupplier wanted) {
+        RangePass verify = new RangePass(
+                load.table(),
+                load.job(),
+                "verify-" + load.label(),
+                RangePass.Kind.SWEEP,
+                load.from(),
+                load.to(),
+                load.range());
+        return passes.run(load, wanted)
+                .thenCompose(tally -> passes.run(verify, wanted).thenApply(verified -> tally));
+    }
+
+    CompletableFuture<Void> requireFilled(Shard shard) {
+        return replicas.marks().ofFilled(replicas.site(), shard).thenAccept(quorum -> {});
+    }
+
+    /** Gives the keeper's quorum all that the source's had at the call. */
+    CompletableFuture<Outcome> carry(
+            Storage from, Storage keeper, WorkPriority priority, long bytesPerSecond, BooleanSupplier wanted) {
+        Outcome[] total = {Outcome.DONE};
+        long rateOfEach = bytesPerSecond == Pacer.UNLIMITED
+                ? 0
+                : Math.max(
+                        1, bytesPerSecond / Math.min(SHARDS_AT_ONCE, from.runs().size()));
+        return forEachShard(
+                        from,
+                        shard -> replicas.atReader(
+                                        shard,
+                                        shard.hashCode(),
+                                        TransferCalls.CARRY,
+                                        new Carry(shard, keepersOf(shard, keeper), true, priority, rateOfEach),
+                                        wanted)
+                                .thenAccept(carried -> total[0] = total[0].then(carried)))
+                .thenApply(carried -> total[0]);
+    }
+
+    /** Gives the keeper's quorum all that one replica has of a copy which no client reads. */
+    CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper) {
+        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0);
+        return replicas.errands()
+                .run(holder, TransferCalls.CARRY, carry, () -> true)
+                .thenAccept(carried -> {
+                    if (carried.rows() > 0) {
+                        replicas.store()
+                                .events()
+                                .record(Event.LATE_ROWS_CARRIED, table, carried.rows() + " from " + holder);
+                    }
+                });
+    }
+
+    /**
+     * For the replicas that answer. Their seals reach the others through the logs, and {@link GroupTidier} purges those when they
+     * return.
+     *
+     * @param keeper absent for a deleted table
+     */
+    CompletableFuture<Void> purge(Owner owner, Storage storage, Optional<Storage> keeper, BooleanSupplier wanted) {
+        return owners.record(storage, owner)
+                .thenCompose(recorded -> forEachShard(
+                        storage,
+                        shard -> replicas.answering(replicas.site(), shard)
+                                .thenCompose(
+                                        answers -> Async.map(answers, it -> purge(it.from(), shard, keeper, wanted)))));
+    }
+
+    CompletableFuture<Outcome> purge(Holder holder, Shard shard, Optional<Storage> keeper, BooleanSupplier wanted) {
+        List<Shard> keepers = keeper.map(it -> keepersOf(shard, it)).orElse(List.of());
+        return replicas.errands()
+                .run(holder, TransferCalls.PURGE, new Carry(shard, keepers, false, WorkPriority.COMPACTION, 0), wanted);
+    }
+
+    private static List<Shard> keepersOf(Shard shard, Storage keeper) {
+        if (keeper.id().equals(shard.storage())) {
+            throw new IllegalStateException("storage " + keeper + " cannot hand over to itself");
+        }
+        return IntStream.rangeClosed(
+                        keeper.runOf(shard.range().from()),
+                        keeper.runOf(shard.range().to() - 1))
+                .mapToObj(run -> Shard.of(keeper, keeper.rangeOfRun(run).from()))
+                .toList();
+    }
+
+    static CompletableFuture<Void> forEachShard(Storage storage, Function<Shard, CompletableFuture<?>> work) {
+        return Async.forEach(Shard.allOf(storage), SHARDS_AT_ONCE, work);
+    }
+}

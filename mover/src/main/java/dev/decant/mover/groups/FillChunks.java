@@ -1,0 +1,97 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.copy.ChunkCopier;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.TransferCalls;
+import dev.decant.store.transfer.TransferCalls.Baseline;
+import dev.decant.store.transfer.TransferCalls.Receivers;
+import dev.decant.store.transfer.TransferCalls.Send;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The chunks of a fill's two passes. One replica of the source loads a range, and another verifies it. */
+public final class FillChunks {
+    private final Replicas replicas;
+    private final Settings settings;
+
+    /** An older baseline only has more rows logged, so the chunks of a few seconds share one. */
+    private final Map<Shard, CompletableFuture<Optional<Baseline>>> baselines = new HashMap<>();
+
+    public FillChunks(Replicas replicas, Settings settings) {
+        this.replicas = replicas;
+        this.settings = settings;
+    }
+
+    public ChunkCopier of(RangePass pass) {
+        return new ChunkCopier() {
+            @Override
+            public long reach(boolean first) {
+                return first
+                        ? settings.limits().firstChunkBytes()
+                        : settings.limits().chunkBytes();
+            }
+
+            @Override
+            public boolean copies() {
+                return pass.kind() == RangePass.Kind.LOAD;
+            }
+
+            @Override
+            public CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority) {
+                return send(pass, copies(), rest, reach, priority);
+            }
+        };
+    }
+
+    private CompletableFuture<Chunk> send(
+            RangePass pass, boolean loads, HashRange rest, long reach, WorkPriority priority) {
+        Shard from = Shard.of(pass.from(), rest.from());
+        Shard to = Shard.of(pass.to(), rest.from());
+        HashRange range = rest.within(from.range()).within(to.range());
+        Optional<WorkPriority> pace =
+                Optional.of(!loads && priority == WorkPriority.MOVE ? WorkPriority.VERIFY : priority);
+        int turn = Math.floorMod(pass.to().id().hashCode(), Group.FULL_SEATS)
+                + pass.to().runOf(rest.from())
+                + (loads ? 0 : 1);
+        CompletableFuture<Optional<Baseline>> baseline =
+                loads ? baselineOf(from) : CompletableFuture.completedFuture(Optional.empty());
+        return replicas.group(to.group())
+                .thenApply(group -> new Receivers(to, group.candidatesIn(replicas.site()), group.quorum(), 0))
+                .thenCombine(
+                        baseline, (receivers, stable) -> new Send(from, receivers, range, reach, stable, true, pace))
+                .thenCompose(send -> replicas.atReader(from, turn, TransferCalls.SEND, send, () -> true))
+                .thenApply(sent -> new Chunk(sent.end(), sent.rows(), sent.bytes()));
+    }
+
+    /** What a quorum of every site has, and so needs to cross between none. */
+    private CompletableFuture<Optional<Baseline>> baselineOf(Shard shard) {
+        CompletableFuture<Optional<Baseline>> baseline = baselines.get(shard);
+        if (baseline == null) {
+            baseline = Async.map(settings.sites(), site -> replicas.marks().ofUnsealed(site, shard))
+                    .thenApply(quorums -> quorums.stream()
+                            .flatMap(List::stream)
+                            .map(it -> it.body().vector())
+                            .reduce(LogVector::lower)
+                            .map(Baseline::new));
+            baselines.put(shard, baseline);
+            baseline.whenComplete((taken, failure) -> replicas.store()
+                    .loop()
+                    .after(
+                            failure == null ? settings.limits().lately() : Duration.ZERO,
+                            () -> baselines.remove(shard)));
+        }
+        return baseline;
+    }
+}

@@ -1,0 +1,163 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.SharedRounds;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.TransferCalls;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** The sizes, disks and budgets of this site's nodes. Rows are moved by {@link Copies}, and not through this port. */
+public final class GroupCapacity implements BulkTransfer {
+    private static final int SHARDS_PER_CALL = 512;
+    private static final int CALLS_AT_ONCE = 64;
+
+    private final StoreClient store;
+    private final String site;
+    private final SharedRounds<Long, Shard, Map<Shard, Long>> sizes =
+            new SharedRounds<>(SHARDS_PER_CALL, this::sizesOf);
+
+    public GroupCapacity(StoreClient store) {
+        this.store = store;
+        this.site = store.access().site();
+    }
+
+    @Override
+    public boolean serves(String placement) {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<Footprint> footprint(Storage storage) {
+        long[] bytes = {0};
+        return Copies.forEachShard(
+                        storage,
+                        shard -> sizes.join(shard.group(), shard)
+                                .thenAccept(all -> bytes[0] += all.getOrDefault(shard, 0L)))
+                .thenApply(asked -> new Footprint(bytes[0], 0));
+    }
+
+    private CompletableFuture<Map<Shard, Long>> sizesOf(long group, List<Shard> shards) {
+        return store.quorums()
+                .askAll(group, site, TransferCalls.SIZES, new ReplicaCalls.AskMarks(shards))
+                .thenApply(quorum -> {
+                    Map<Shard, Long> greatest = new HashMap<>();
+                    for (Answer<TransferCalls.Sizes> answer : quorum) {
+                        for (int i = 0; i < shards.size(); i++) {
+                            greatest.merge(shards.get(i), answer.body().bytes().get(i), Math::max);
+                        }
+                    }
+                    return greatest;
+                });
+    }
+
+    @Override
+    public CompletableFuture<List<NodeLoad>> follow(BackgroundPolicy policy) {
+        TransferCalls.Policy told = new TransferCalls.Policy(
+                policy.shareStamp(), policy.sharePercent(), policy.holdStamp(), policy.holdMillis());
+        List<NodeLoad> loads = new ArrayList<>();
+        return store.directory()
+                .nodes()
+                .thenCompose(nodes -> askEach(
+                        nodes,
+                        TransferCalls.POLICY,
+                        told,
+                        (node, it) -> loads.add(
+                                new NodeLoad(node.name(), it.requests(), it.budget(), it.network(), it.waiting()))))
+                .thenApply(asked -> loads);
+    }
+
+    /** The nodes that are away are taken to be like the others. */
+    @Override
+    public CompletableFuture<BulkTransfer.Disk> disk(String placement) {
+        return MetadataReads.line(
+                        (from, limit) -> store.metadata().read(PlacementRegistry.PARTITION, from, limit), placement)
+                .thenApply(row -> row.map(
+                                it -> Placement.of(placement, it.value()).groups())
+                        .orElse(List.of()))
+                .thenCompose(ids -> Async.forEach(ids, CALLS_AT_ONCE, store.directory()::group)
+                        .thenCompose(cached -> Async.map(ids, store.directory()::group))
+                        .thenCompose(groups -> disk(placement, ids, groups)));
+    }
+
+    private CompletableFuture<BulkTransfer.Disk> disk(String placement, List<Long> ids, List<Group> groups) {
+        List<NodeRef> nodes = groups.stream()
+                .flatMap(it -> it.candidatesIn(site).stream())
+                .map(Holder::node)
+                .distinct()
+                .toList();
+        List<TransferCalls.Usage> answers = new ArrayList<>();
+        return askEach(nodes, TransferCalls.USAGE, new TransferCalls.AskUsage(ids), (node, usage) -> answers.add(usage))
+                .thenApply(asked -> {
+                    if (answers.isEmpty()) {
+                        throw new Unavailable("any node of placement " + placement + " in " + site);
+                    }
+                    return new BulkTransfer.Disk(
+                            answers.stream()
+                                            .mapToLong(TransferCalls.Usage::usedBytes)
+                                            .sum()
+                                    / answers.size()
+                                    * nodes.size(),
+                            answers.stream()
+                                            .mapToLong(TransferCalls.Usage::freeBytes)
+                                            .sum()
+                                    / answers.size()
+                                    * nodes.size(),
+                            groups.get(0).seats());
+                });
+    }
+
+    /** Those of this site, and does without any that is away. */
+    private <Q extends Record, A extends Record> CompletableFuture<Void> askEach(
+            List<NodeRef> nodes, Call<Q, A> call, Q request, BiConsumer<NodeRef, A> answers) {
+        return Async.forEach(
+                nodes.stream().filter(it -> it.site().equals(site)).toList(),
+                CALLS_AT_ONCE,
+                node -> Async.bestEffort(store.quorums()
+                        .peers()
+                        .call(node, call, request, store.limits().callTimeout())
+                        .thenAccept(answer -> answers.accept(node, answer))));
+    }
+
+    @Override
+    public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
+        throw GroupRows.onlyOnCassandra();
+    }
+
+    @Override
+    public CompletableFuture<Chunk> compare(
+            Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
+        throw GroupRows.onlyOnCassandra();
+    }
+
+    @Override
+    public CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes) {
+        throw GroupRows.onlyOnCassandra();
+    }
+
+    @Override
+    public CompletableFuture<Void> admit(WorkPriority priority, Storage storage, long hash, long rows, long bytes) {
+        throw GroupRows.onlyOnCassandra();
+    }
+}

@@ -1,0 +1,196 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.StorageOwners.Owner;
+import dev.decant.mover.pacing.Pacer;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.move.MoveTask;
+import dev.decant.protocol.move.StepWork;
+import dev.decant.protocol.port.BulkTransfer.Chunk;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.transfer.Barriers;
+import dev.decant.store.transfer.Errands;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * The steps' work on groups of replicas. The <em>sources</em> are the promoted storages that are live in this site.
+ *
+ * <pre>
+ * CREATED    fill the target, and carry until a round is short
+ * MIRRORING  carry
+ * COPIED     pass a barrier on the sources, and carry
+ * PROMOTED   carry, just before the switch
+ * PURGED     each replica seals, carries and deletes
+ * </pre>
+ */
+public final class GroupSteps implements StepWork {
+    /** Clients may write faster than a paced carry goes. From MIRRORING on they write to the target themselves. */
+    private static final int MOST_ROUNDS = 8;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Copies copies;
+    private final Barriers barriers;
+    private final LostShards lost;
+    private final Pacer moves;
+    private final Pacer handovers;
+
+    public GroupSteps(
+            Ports ports,
+            Settings settings,
+            Copies copies,
+            Barriers barriers,
+            LostShards lost,
+            Pacer moves,
+            Pacer handovers) {
+        this.ports = ports;
+        this.settings = settings;
+        this.copies = copies;
+        this.barriers = barriers;
+        this.lost = lost;
+        this.moves = moves;
+        this.handovers = handovers;
+    }
+
+    @Override
+    public CompletableFuture<CopyTotals> perform(MoveTask task, Step step, TableIncarnation incarnation) {
+        if (step == Step.CREATED && task.order().target().isPresent()) {
+            return prefill(task, incarnation);
+        }
+        CompletableFuture<Void> work =
+                switch (step) {
+                    // A creation that raced another is filled by the carry alone, since its target is live at once.
+                    case MIRRORING ->
+                        (task.order().kind() == Order.Kind.CREATION ? open(task) : Async.done())
+                                .thenCompose(opened -> carry(task, incarnation, handovers));
+                    // The second only in place of a retired site, whose last writes may be in any site's source alone.
+                    case COPIED, CONSISTENT ->
+                        passBarrier(incarnation).thenCompose(passed -> carry(task, incarnation, handovers));
+                    case PURGED -> purge(task, incarnation);
+                    default -> Async.done();
+                };
+        return work.thenApply(done -> CopyTotals.NONE);
+    }
+
+    @Override
+    public CompletableFuture<Void> answeredLately(Storage target) {
+        return Copies.forEachShard(
+                        target, shard -> Async.map(settings.sites(), site -> barriers.vectorOf(shard.group(), site)))
+                .exceptionally(failure -> {
+                    throw new Unavailable("placement %s to answer in every site (%s)"
+                            .formatted(target.placement(), Async.cause(failure).getMessage()));
+                });
+    }
+
+    @Override
+    public CompletableFuture<Void> beforePromotion(MoveTask task) {
+        return beforeSwitch(task, task.incarnation());
+    }
+
+    @Override
+    public CompletableFuture<Void> beforeSwitch(MoveTask task, TableIncarnation incarnation) {
+        return Safeguard.SWITCH_CARRY.holds() ? carry(task, incarnation, handovers) : Async.done();
+    }
+
+    @Override
+    public Optional<String> obstacle(Step step) {
+        return (step == Step.CREATED || step == Step.PURGED ? moves : handovers).obstacle();
+    }
+
+    /** A cancel or a rollback goes back to a storage that has been filled. */
+    private CompletableFuture<CopyTotals> prefill(MoveTask task, TableIncarnation incarnation) {
+        Storage target = task.order().target().orElseThrow();
+        Optional<Storage> source = incarnation.lastSwitchIn(settings.site());
+        if (source.isEmpty()) {
+            // Should an earlier order's promotion surface, the later steps carry from its target.
+            return open(task).thenApply(opened -> CopyTotals.NONE);
+        }
+        return (task.order().rank().made(target)
+                        ? copies.fill(task, source.get(), target)
+                        : CompletableFuture.completedFuture(CopyTotals.NONE))
+                .thenCompose(tally -> carry(task, incarnation, moves).thenApply(carried -> tally));
+    }
+
+    private CompletableFuture<Void> open(MoveTask task) {
+        return copies.open(Owner.of(task), task.order().target().orElseThrow());
+    }
+
+    private List<Storage> sources(TableIncarnation incarnation) {
+        return Stream.concat(incarnation.primary().stream(), incarnation.stillLiveIn(settings.site()).stream())
+                .toList();
+    }
+
+    private CompletableFuture<Void> passBarrier(TableIncarnation incarnation) {
+        return Async.forEach(
+                Safeguard.SOURCE_BARRIER.holds() ? sources(incarnation) : List.<Storage>of(),
+                1,
+                source -> Copies.forEachShard(
+                        source, shard -> Async.map(settings.sites(), site -> barriers.pass(shard.group(), site))));
+    }
+
+    /** A long round leaves much to the next step, and says little of what the target has now. So another follows it. */
+    private CompletableFuture<Void> carry(MoveTask task, TableIncarnation incarnation, Pacer pacer) {
+        Optional<Storage> target = task.order().target();
+        List<Storage> sources = sources(incarnation).stream()
+                .filter(it -> target.isPresent() && !task.order().targets(it))
+                .toList();
+        int[] roundsLeft = {sources.isEmpty() ? 0 : MOST_ROUNDS};
+        return Async.repeatWhile(
+                        () -> roundsLeft[0]-- > 0,
+                        () -> Async.map(sources, source -> isLongRound(task, source, pacer))
+                                .thenAccept(wereLong -> roundsLeft[0] = wereLong.contains(true) ? roundsLeft[0] : 0))
+                .exceptionallyCompose(
+                        failure -> lost.restore(task.table(), incarnation, target.orElseThrow(), task::isWanted)
+                                .thenCompose(restored -> CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Boolean> isLongRound(MoveTask task, Storage source, Pacer pacer) {
+        long[] began = {0};
+        return pacer.run(Pacer.Lane.SMALL, 0, priority -> {
+                    Errands.requireWanted(task::isWanted);
+                    began[0] = ports.loop().nanos();
+                    return copies.carry(
+                                    source,
+                                    task.order().target().orElseThrow(),
+                                    priority,
+                                    pacer.mostBytesAtOnce(),
+                                    task::isWanted)
+                            .thenApply(carried -> new Chunk(0, carried.rows(), carried.bytes()));
+                })
+                .thenApply(carried -> carried.rows() > 0
+                        && ports.loop().nanos() - began[0]
+                                > settings.limits().shortRound().toNanos());
+    }
+
+    private CompletableFuture<Void> purge(MoveTask task, TableIncarnation incarnation) {
+        Owner owner = Owner.of(task);
+        Optional<Storage> keeper = task.order().isDeletion()
+                ? Optional.empty()
+                : Optional.of(task.order().target().orElseThrow());
+        if (keeper.isPresent() && !keeper.equals(incarnation.lastSwitchIn(settings.site()))) {
+            throw new Unavailable("this site to switch to " + keeper.get());
+        }
+        List<Storage> retired = incarnation.storages(settings.sites()).stream()
+                .filter(task.order()::retires)
+                .toList();
+        return (keeper.isEmpty() ? copies.owners().recordEnd(owner) : Async.done())
+                .thenCompose(recorded -> Async.forEach(
+                        retired,
+                        settings.limits().copiesAtOnce(),
+                        storage -> moves.awaitRelease()
+                                .thenCompose(released -> copies.purge(owner, storage, keeper, task::isWanted))
+                                .thenRun(() -> ports.events()
+                                        .record(Event.STORAGE_PURGED, task.subject(), storage.toString()))));
+    }
+}

@@ -1,0 +1,281 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.StorageOwners.Owner;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.support.SharedRounds;
+import dev.decant.store.call.Answer;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.transfer.TransferCalls;
+import dev.decant.store.transfer.TransferCalls.AskInventory;
+import dev.decant.store.transfer.TransferCalls.Held;
+import dev.decant.store.transfer.TransferCalls.Inventory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a mover does for each replica of its site, whenever that answers, and that no move waits for. It carries the rows that have
+ * reached a copy which is not live, and purges the copies whose purge the replica missed.
+ */
+public final class GroupTidier {
+    private static final int GROUPS_AT_ONCE = 32;
+    private static final int SHARDS_AT_ONCE = 4;
+    private static final int PURGES_AT_ONCE = 32;
+
+    /** How far one replica has been looked through. */
+    private static final class Seen {
+        long run;
+        long wholeAt;
+        LogVector vector = LogVector.EMPTY;
+        boolean hasRestarted;
+
+        /** To be looked at again, whether or not their logs grow. */
+        Map<Shard, Held> pending = new TreeMap<>();
+    }
+
+    private record Purge(ReplicaId replica, Shard shard) {}
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Catalog catalog;
+    private final Copies copies;
+    private final LostShards lost;
+    private final StoreClient store;
+    private final Map<ReplicaId, Seen> seen = new HashMap<>();
+    private final Set<Purge> purging = new HashSet<>();
+    private final ConcurrencyLimiter purges = new ConcurrencyLimiter(() -> PURGES_AT_ONCE);
+    private final SharedRounds<String, Placement, Void> rounds =
+            new SharedRounds<>(Integer.MAX_VALUE, (name, asked) -> round(asked.get(0)));
+
+    public GroupTidier(Ports ports, Settings settings, Catalog catalog, Copies copies, LostShards lost) {
+        this.ports = ports;
+        this.settings = settings;
+        this.catalog = catalog;
+        this.copies = copies;
+        this.lost = lost;
+        this.store = copies.replicas().store();
+    }
+
+    /** Done once clients can read all that a quorum of each of the placement's groups had at the call. */
+    public CompletableFuture<Void> tidy(Placement placement) {
+        return rounds.join(placement.name(), placement);
+    }
+
+    private CompletableFuture<Void> round(Placement placement) {
+        List<Throwable> failures = new ArrayList<>();
+        return latestOpenOrders()
+                .thenCompose(open -> Async.forEach(
+                        placement.groups(),
+                        GROUPS_AT_ONCE,
+                        id -> copies.replicas()
+                                .group(id)
+                                .thenCompose(group -> tidy(group, open))
+                                .handle((tidied, failure) -> failure != null && failures.add(failure))))
+                .thenCompose(
+                        all -> failures.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failures.get(0)));
+    }
+
+    private CompletableFuture<Map<String, OrderRank>> latestOpenOrders() {
+        return MetadataReads.all(
+                        ports, CatalogIndexes.OPEN_ORDERS, settings.limits().partitionPageLines())
+                .thenApply(rows -> rows.stream()
+                        .collect(Collectors.toMap(
+                                CatalogIndexes::tableOfOpenOrder,
+                                row -> new OrderRank(CatalogIndexes.rankOfOpenOrder(row)),
+                                (one, other) -> one.isAbove(other) ? one : other)));
+    }
+
+    private CompletableFuture<Void> tidy(Group group, Map<String, OrderRank> open) {
+        List<Holder> holders = group.candidatesIn(settings.site());
+        Map<String, CompletableFuture<TableFacts>> loaded = new HashMap<>();
+        Function<String, CompletableFuture<TableFacts>> facts = table -> loaded.computeIfAbsent(table, catalog::load);
+        List<Throwable> failures = new ArrayList<>();
+        return Async.map(
+                        holders,
+                        holder -> tidy(holder, open, facts)
+                                .handle((tidied, failure) -> failure != null && failures.add(failure)))
+                .thenCompose(all -> {
+                    failures.forEach(failure -> PeriodicTask.reportIfBug(ports, Group.nameOf(group.id()), failure));
+                    if (holders.stream().filter(it -> seenOf(it).hasRestarted).count() >= group.quorum()) {
+                        holders.forEach(it -> seenOf(it).hasRestarted = false);
+                        lost.suspect(group.id());
+                    }
+                    return holders.size() - failures.size() >= group.quorum()
+                            ? Async.done()
+                            : CompletableFuture.failedFuture(failures.get(0));
+                });
+    }
+
+    private Seen seenOf(Holder holder) {
+        return seen.computeIfAbsent(holder.id(), first -> new Seen());
+    }
+
+    private CompletableFuture<Void> tidy(
+            Holder holder, Map<String, OrderRank> open, Function<String, CompletableFuture<TableFacts>> facts) {
+        Seen last = seenOf(holder);
+        long now = ports.loop().nanos();
+        long run = now - last.wholeAt > settings.limits().fullRepairRest().toNanos() ? 0 : last.run;
+        List<Held> held = new ArrayList<>();
+        return inventory(holder, new AskInventory(run, last.vector, Optional.empty()), held)
+                .thenCompose(first -> {
+                    boolean isWhole = first.voice().run() != run;
+                    Map<Shard, Held> due = isWhole ? new TreeMap<>() : last.pending;
+                    held.stream()
+                            .filter(it -> isWhole || mayBeOldCopy(it, open))
+                            .forEach(it -> due.put(it.shard(), it));
+                    last.hasRestarted |= first.voice().run() != last.run;
+                    last.run = first.voice().run();
+                    last.vector = first.body().vector();
+                    last.wholeAt = isWhole ? now : last.wholeAt;
+                    last.pending = due;
+                    List<Throwable> failures = new ArrayList<>();
+                    return Async.forEach(
+                                    List.copyOf(due.values()),
+                                    SHARDS_AT_ONCE,
+                                    shard -> attend(holder, shard, facts)
+                                            .handle((isSettled, failure) -> failure != null
+                                                    ? failures.add(failure)
+                                                    : isSettled && due.remove(shard.shard(), shard)))
+                            .thenCompose(all -> failures.isEmpty()
+                                    ? Async.done()
+                                    : CompletableFuture.failedFuture(failures.get(0)));
+                });
+    }
+
+    /** Gives the first page, whose vector holds for all. */
+    private CompletableFuture<Answer<Inventory>> inventory(Holder holder, AskInventory ask, List<Held> held) {
+        return store.quorums()
+                .peers()
+                .call(holder, TransferCalls.INVENTORY, ask, store.limits().callTimeout())
+                .thenCompose(page -> {
+                    held.addAll(page.body().shards());
+                    if (!page.body().hasMore()) {
+                        return CompletableFuture.completedFuture(page);
+                    }
+                    Optional<Shard> after =
+                            Optional.of(held.get(held.size() - 1).shard());
+                    return inventory(holder, new AskInventory(ask.run(), ask.since(), after), held)
+                            .thenApply(later -> page);
+                });
+    }
+
+    /** Only a table with an open order has a second copy, and the storage that its latest order made is no old one. */
+    private static boolean mayBeOldCopy(Held held, Map<String, OrderRank> open) {
+        OrderRank latest = open.get(held.table());
+        return held.state() != ShardState.FILLED || (latest != null && !latest.made(idOnly(held)));
+    }
+
+    /** Says whether nothing more is to be done until the shard's log grows. */
+    private CompletableFuture<Boolean> attend(
+            Holder holder, Held held, Function<String, CompletableFuture<TableFacts>> facts) {
+        return copies.owners()
+                .of(held.shard().storage())
+                .thenCompose(owner -> owner.map(
+                                it -> facts.apply(it.table()).thenCompose(known -> attend(holder, held, it, known)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(false)));
+    }
+
+    private CompletableFuture<Boolean> attend(Holder holder, Held held, Owner owner, TableFacts facts) {
+        Optional<TableIncarnation> known = facts.incarnations().stream()
+                .filter(it -> it.number() == owner.incarnation())
+                .findFirst();
+        Optional<TableIncarnation> readable = known.flatMap(it -> it.isDeleted() ? it.retained() : known);
+        if (known.isPresent() && known.equals(facts.current()) && held.state() == ShardState.FILLED) {
+            return attend(holder, held, owner.table(), known.get());
+        }
+        return copies.owners().hasEnded(owner).thenCompose(hasEnded -> {
+            if (hasEnded) {
+                return purge(holder, held, Optional.empty());
+            }
+            return readable.map(it -> attend(holder, held, owner.table(), it))
+                    .orElseGet(() -> CompletableFuture.completedFuture(false));
+        });
+    }
+
+    private CompletableFuture<Boolean> attend(Holder holder, Held held, String table, TableIncarnation incarnation) {
+        String id = held.shard().storage();
+        List<Storage> live = incarnation.viewIn(settings.site()).live();
+        Optional<Storage> keeper = incarnation.lastSwitchIn(settings.site());
+        if (keeper.isEmpty()
+                || Stream.concat(keeper.stream(), live.stream())
+                        .anyMatch(it -> it.id().equals(id))) {
+            // A row may reach a source between the last carry and the switch.
+            return CompletableFuture.completedFuture(live.size() == 1);
+        }
+        boolean isPurged =
+                incarnation.orders().stream().anyMatch(it -> it.reached(Step.PURGED) && retires(it.order(), held));
+        // The steps see to a mirror, and its purge to one that was cut short.
+        boolean isMirror = incarnation.top().rank().made(idOnly(held))
+                || (isPurged && held.table().isEmpty());
+        return (isMirror || !Safeguard.LATE_CARRY.holds()
+                        ? Async.done()
+                        : copies.carryLate(holder, held.shard(), table, keeper.get()))
+                .thenCompose(
+                        carried -> isPurged ? purge(holder, held, keeper) : CompletableFuture.completedFuture(true));
+    }
+
+    /** Only begins it. */
+    private CompletableFuture<Boolean> purge(Holder holder, Held held, Optional<Storage> keeper) {
+        Purge purge = new Purge(holder.id(), held.shard());
+        if (purging.add(purge)) {
+            purges.pass(() -> copies.purge(holder, held.shard(), keeper, () -> true))
+                    .whenComplete((purged, failure) -> {
+                        purging.remove(purge);
+                        if (failure == null) {
+                            ports.events()
+                                    .record(
+                                            Event.STRAGGLERS_PURGED,
+                                            held.table(),
+                                            "storage " + held.shard().storage() + " of " + holder);
+                        } else {
+                            PeriodicTask.reportIfBug(ports, held.table(), failure);
+                            ports.loop().execute(() -> seenOf(holder).pending.put(held.shard(), held));
+                        }
+                    });
+        }
+        return CompletableFuture.completedFuture(true);
+    }
+
+    /** As {@link Order#retires}, for a storage whose own order may have been pruned. */
+    private static boolean retires(Order order, Held held) {
+        return order.rank().isAboveMakerOf(idOnly(held))
+                && Stream.concat(
+                                order.target().stream(), order.spared().stream().map(Order.Spared::storage))
+                        .noneMatch(it -> it.id().equals(held.shard().storage()));
+    }
+
+    private static Storage idOnly(Held held) {
+        return new Storage(held.shard().storage(), "", 1);
+    }
+}

@@ -1,0 +1,300 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.StorageOwners.Owner;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.Answer;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.MarkReader.Mark;
+import dev.decant.store.transfer.TransferCalls;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Fills the live shards that none of this site's replicas has. Until then they refuse clients, as "no such document" would be a
+ * wrong answer.
+ */
+public final class LostShards {
+    private static final int TABLES_AT_ONCE = 8;
+    private static final int TRIES_TO_OPEN = 16;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Catalog catalog;
+    private final Copies copies;
+    private final Replicas replicas;
+    private final PeriodicTask audits;
+    private final Set<Long> suspects = new TreeSet<>();
+    private final Set<String> opening = new HashSet<>();
+
+    /** The tables of which an audit has left something undone, and the groups that it was about. */
+    private final Map<String, Set<Long>> unfinished = new TreeMap<>();
+
+    public LostShards(Ports ports, Settings settings, Catalog catalog, Copies copies) {
+        this.ports = ports;
+        this.settings = settings;
+        this.catalog = catalog;
+        this.copies = copies;
+        this.replicas = copies.replicas();
+        this.audits = new PeriodicTask(ports, settings.limits()::lately, this::audit);
+    }
+
+    public PeriodicTask routine() {
+        return audits;
+    }
+
+    /** So many of the group's replicas have started anew that this site may have lost shards of it. */
+    void suspect(long group) {
+        suspects.add(group);
+    }
+
+    /** A creation that lost a race has a live target, though no mover drives it. */
+    public void openRivals(TableFacts facts) {
+        for (TableIncarnation incarnation : readable(facts)) {
+            for (OrderState rival : incarnation.orders()) {
+                Optional<Storage> target = rival.order()
+                        .target()
+                        .filter(it -> !facts.isDriven(rival.rank()) && isUnopened(incarnation, it));
+                if (target.isPresent()
+                        && live(incarnation).contains(target.get())
+                        && opening.add(target.get().id())) {
+                    open(new Owner(facts.table(), incarnation.number()), target.get(), TRIES_TO_OPEN)
+                            .whenComplete((opened, failure) ->
+                                    opening.remove(target.get().id()));
+                }
+            }
+        }
+    }
+
+    private CompletableFuture<Void> open(Owner owner, Storage storage, int tries) {
+        return copies.open(owner, storage)
+                .exceptionallyCompose(failure -> tries == 1 || !audits.isStarted()
+                        ? Async.done()
+                        : Async.sleep(ports.loop(), settings.limits().lately())
+                                .thenCompose(slept -> open(owner, storage, tries - 1)));
+    }
+
+    /** Whether it is a creation's target that this site has not confirmed, so that no write can rest on it alone. */
+    private boolean isUnopened(TableIncarnation incarnation, Storage storage) {
+        return incarnation.orders().stream()
+                        .anyMatch(it -> it.order().kind() == Order.Kind.CREATION
+                                && it.order().targets(storage)
+                                && it.confirmation(Step.MIRRORING, settings.site())
+                                        .isEmpty())
+                && incarnation.orders().stream()
+                        .noneMatch(it -> it.order().targets(storage) && it.reached(Step.COPIED));
+    }
+
+    /** A replica that has lost a shard cannot say which, so the catalog is asked what the group should have. */
+    private CompletableFuture<Void> audit() {
+        Set<Long> groups = new TreeSet<>(suspects);
+        suspects.clear();
+        Map<String, Set<Long>> again = new TreeMap<>(unfinished);
+        unfinished.clear();
+        return Async.forEach(List.copyOf(again.entrySet()), TABLES_AT_ONCE, it -> audit(it.getKey(), it.getValue()))
+                .thenCompose(tried -> groups.isEmpty()
+                        ? Async.done()
+                        : MetadataReads.walk(
+                                (from, limit) -> ports.metadata().read(CatalogIndexes.DIRECTORY, from, limit),
+                                "",
+                                settings.limits().partitionPageLines(),
+                                page -> Async.forEach(page, TABLES_AT_ONCE, row -> audit(row.key(), groups))
+                                        .thenApply(audited -> audits.isStarted())))
+                .whenComplete((walked, failure) -> {
+                    if (failure != null) {
+                        suspects.addAll(groups);
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> audit(String table, Set<Long> groups) {
+        return catalog.load(table)
+                .thenCompose(facts -> Async.forEach(readable(facts), 1, it -> audit(table, it, groups)))
+                .exceptionally(failure -> {
+                    PeriodicTask.reportIfBug(ports, table, failure);
+                    unfinished.computeIfAbsent(table, first -> new TreeSet<>()).addAll(groups);
+                    return null;
+                });
+    }
+
+    private CompletableFuture<?> audit(String table, TableIncarnation incarnation, Set<Long> groups) {
+        List<Storage> doubted = live(incarnation).stream()
+                .filter(it -> it.runs().stream().anyMatch(run -> groups.contains(run.group())))
+                .toList();
+        return Async.map(doubted, storage -> restore(table, incarnation, storage, audits::isStarted))
+                .thenCompose(restored -> doubted.isEmpty() ? Async.done() : carryFromOldCopies(table, incarnation));
+    }
+
+    /** The disks may also be old ones, which lack what a retained copy had given them. */
+    private CompletableFuture<Void> carryFromOldCopies(String table, TableIncarnation incarnation) {
+        Optional<Storage> keeper = incarnation.lastSwitchIn(settings.site());
+        List<Storage> old = incarnation.everLive(settings.sites()).stream()
+                .filter(it -> keeper.isPresent() && !live(incarnation).contains(it) && Safeguard.LATE_CARRY.holds())
+                .toList();
+        return Async.forEach(
+                old,
+                1,
+                storage -> Copies.forEachShard(
+                        storage,
+                        shard -> replicas.answering(settings.site(), shard)
+                                .thenCompose(answers -> Async.map(
+                                        answers,
+                                        it -> copies.carryLate(it.from(), shard, table, keeper.orElseThrow())))));
+    }
+
+    /** Done when some replica of this site has each shard of the storage. Its neighbours copy it by themselves. */
+    CompletableFuture<Void> restore(
+            String table, TableIncarnation incarnation, Storage storage, BooleanSupplier wanted) {
+        return Copies.forEachShard(
+                storage,
+                shard -> holderIn(settings.site(), shard).thenCompose(here -> {
+                    if (here.isPresent()) {
+                        return Async.done();
+                    }
+                    if (isUnopened(incarnation, storage)) {
+                        return copies.open(new Owner(table, incarnation.number()), storage);
+                    }
+                    return farHolder(shard)
+                            .thenCompose(far -> far.map(it -> copyFrom(it, shard, wanted))
+                                    .orElseGet(() -> fillAgain(table, incarnation, storage, shard, wanted)))
+                            .thenRun(
+                                    () -> ports.events().record(Event.SHARD_RESTORED, table, describe(storage, shard)));
+                }));
+    }
+
+    /** Empty only if a quorum there says that it never had the shard. */
+    private CompletableFuture<Optional<Holder>> holderIn(String site, Shard shard) {
+        return replicas.marks()
+                .ofUnsealed(site, shard)
+                .thenCompose(quorum -> filledAmong(quorum).isPresent()
+                        ? CompletableFuture.completedFuture(quorum)
+                        : replicas.answering(site, shard))
+                .thenApply(LostShards::filledAmong);
+    }
+
+    private static Optional<Holder> filledAmong(List<Answer<Mark>> answers) {
+        return answers.stream()
+                .filter(it -> it.body().isFilled())
+                .map(Answer::from)
+                .findFirst();
+    }
+
+    /** Of the first site that says it has the shard. Empty only if all say that they lack it. */
+    private CompletableFuture<Optional<Holder>> farHolder(Shard shard) {
+        if (!Safeguard.FAR_FILL.holds()) {
+            throw new Unavailable("a replica that has storage " + shard.storage());
+        }
+        CompletableFuture<Optional<Holder>> found = new CompletableFuture<>();
+        Async.map(
+                        settings.sites().stream()
+                                .filter(it -> !it.equals(settings.site()))
+                                .toList(),
+                        site -> holderIn(site, shard).thenApply(holder -> holder.isPresent() && found.complete(holder)))
+                .whenComplete((all, failure) -> {
+                    if (failure == null) {
+                        found.complete(Optional.empty());
+                    } else {
+                        found.completeExceptionally(failure);
+                    }
+                });
+        return found;
+    }
+
+    /** To one replica, so that the rows cross between the sites once. */
+    private CompletableFuture<Void> copyFrom(Holder far, Shard shard, BooleanSupplier wanted) {
+        return replicas.marks().ofUnsealed(settings.site(), shard).thenCompose(quorum -> {
+            Holder first = quorum.get(0).from();
+            return Async.forEach(
+                    quorum,
+                    1,
+                    it -> replicas.errands()
+                            .run(
+                                    it.from(),
+                                    TransferCalls.RESTORE,
+                                    new TransferCalls.Restore(shard, it.from().equals(first) ? far : first),
+                                    wanted));
+        });
+    }
+
+    /** From a live storage if one is whole, and else from the latest other copy that is. Late carries bring what the rest have. */
+    private CompletableFuture<Void> fillAgain(
+            String table, TableIncarnation incarnation, Storage storage, Shard shard, BooleanSupplier wanted) {
+        List<Storage> others = Stream.of(
+                        incarnation.lastSwitchIn(settings.site()).stream().toList(),
+                        live(incarnation),
+                        incarnation.storages(settings.sites()))
+                .flatMap(List::stream)
+                .distinct()
+                .filter(it -> !it.equals(storage))
+                .toList();
+        return Async.map(others, other -> isWhole(other, shard.range())).thenCompose(whole -> {
+            if (!whole.contains(true)) {
+                ports.events().record(Event.SHARD_LOST, table, describe(storage, shard));
+                throw new Unavailable("a disk that has " + describe(storage, shard) + ", as no site has it any more");
+            }
+            return copies.fillAgain(
+                    table, incarnation.top().order().moveId(), others.get(whole.indexOf(true)), storage, shard, wanted);
+        });
+    }
+
+    private CompletableFuture<Boolean> isWhole(Storage storage, HashRange range) {
+        return Copies.forEachShard(
+                        storage,
+                        shard -> shard.range().within(range).isEmpty() ? Async.done() : copies.requireFilled(shard))
+                .handle((filled, failure) -> failure == null);
+    }
+
+    /** An operator's word: the table's live shards that no site has are served again, with only what has reached them since. */
+    public CompletableFuture<Void> openEmpty(String table) {
+        return catalog.load(table)
+                .thenCompose(facts -> Async.forEach(
+                        readable(facts).stream()
+                                .flatMap(it -> live(it).stream())
+                                .toList(),
+                        1,
+                        storage -> Copies.forEachShard(
+                                storage,
+                                shard -> Async.map(settings.sites(), site -> holderIn(site, shard))
+                                        .thenCompose(holders -> holders.stream().allMatch(Optional::isEmpty)
+                                                ? copies.open(table, shard).thenAccept(opened -> {})
+                                                : Async.done()))));
+    }
+
+    private static String describe(Storage storage, Shard shard) {
+        return "group " + Group.nameOf(shard.group()) + " of storage " + storage;
+    }
+
+    private List<Storage> live(TableIncarnation incarnation) {
+        return incarnation.orMaybeServed(incarnation.viewIn(settings.site()).live());
+    }
+
+    private static List<TableIncarnation> readable(TableFacts facts) {
+        return Stream.concat(facts.current().stream(), facts.retained().flatMap(it -> it.retained().stream()))
+                .toList();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.decant.mover.groups;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.Errands;
+import dev.decant.store.transfer.MarkReader;
+import dev.decant.store.transfer.MarkReader.Mark;
+import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** Finds replicas for a mover's errands. What it remembers of them only saves time. */
+public final class Replicas {
+    private final StoreClient store;
+    private final MarkReader marks;
+    private final Errands errands;
+
+    /** When each node last did not answer, and when each replica last failed an errand. */
+    private final Map<String, Long> silentAt = new HashMap<>();
+
+    private final Map<ReplicaId, Long> failedAt = new HashMap<>();
+
+    public Replicas(StoreClient store) {
+        this.store = store;
+        this.marks = new MarkReader(store.quorums(), store.limits());
+        this.errands = new Errands(store.quorums().peers(), store.limits());
+    }
+
+    StoreClient store() {
+        return store;
+    }
+
+    MarkReader marks() {
+        return marks;
+    }
+
+    Errands errands() {
+        return errands;
+    }
+
+    String site() {
+        return store.access().site();
+    }
+
+    CompletableFuture<Group> group(long id) {
+        return store.directory().group(id);
+    }
+
+    /**
+     * Has one of this site's replicas that serve the shard do the errand.
+     *
+     * @param turn different turns prefer different replicas
+     */
+    <Q extends Record> CompletableFuture<Outcome> atReader(
+            Shard shard, int turn, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
+        return group(shard.group())
+                .thenCompose(group -> {
+                    List<Holder> holders = group.candidatesIn(site());
+                    Collections.rotate(holders, turn);
+                    long now = store.loop().nanos();
+                    forgetOld(now);
+                    holders.sort(Comparator.comparing(this::isSilent)
+                            .thenComparingLong(it ->
+                                    failedAt.containsKey(it.id()) ? failedAt.get(it.id()) - now : Long.MIN_VALUE));
+                    return firstThatServes(holders, shard);
+                })
+                .thenCompose(reader -> errands.run(reader, call, request, wanted)
+                        .whenComplete((outcome, failure) -> {
+                            if (failure != null && wanted.getAsBoolean()) {
+                                failedAt.put(reader.id(), store.loop().nanos());
+                            }
+                        }));
+    }
+
+    private CompletableFuture<Holder> firstThatServes(List<Holder> holders, Shard shard) {
+        if (holders.isEmpty()) {
+            // Mostly for its failure, which says what is wrong with each.
+            return marks.ofFilled(site(), shard)
+                    .thenApply(quorum -> quorum.get(0).from());
+        }
+        return markOf(holders.get(0), shard)
+                .thenCompose(mark ->
+                        mark.filter(it -> it.voice().voting() && it.body().isFilled())
+                                        .isPresent()
+                                ? CompletableFuture.completedFuture(holders.get(0))
+                                : firstThatServes(holders.subList(1, holders.size()), shard));
+    }
+
+    /** The marks of all of a site's replicas that answer, voting or not. It fails if none does. */
+    CompletableFuture<List<Answer<Mark>>> answering(String site, Shard shard) {
+        forgetOld(store.loop().nanos());
+        return group(shard.group()).thenCompose(group -> {
+            List<Holder> all = group.candidatesIn(site);
+            List<Holder> likely = all.stream().filter(it -> !isSilent(it)).toList();
+            return Async.map(likely.size() < group.quorum() ? all : likely, holder -> markOf(holder, shard))
+                    .thenApply(answers -> {
+                        if (answers.stream().allMatch(Optional::isEmpty)) {
+                            throw new Unavailable("an answer from any of the nodes "
+                                    + all.stream().map(it -> it.node().name()).collect(Collectors.joining(", ")));
+                        }
+                        return answers.stream().flatMap(Optional::stream).toList();
+                    });
+        });
+    }
+
+    private CompletableFuture<Optional<Answer<Mark>>> markOf(Holder holder, Shard shard) {
+        return marks.of(holder, shard).handle((answer, failure) -> {
+            if (failure == null) {
+                silentAt.remove(holder.node().name());
+                return Optional.of(answer);
+            }
+            PeriodicTask.reportIfBug(store.events(), holder.toString(), failure);
+            silentAt.put(holder.node().name(), store.loop().nanos());
+            store.directory().doubt(shard.group());
+            return Optional.empty();
+        });
+    }
+
+    private boolean isSilent(Holder holder) {
+        return silentAt.containsKey(holder.node().name());
+    }
+
+    private void forgetOld(long now) {
+        long remembered = store.limits().callTimeout().multipliedBy(12).toNanos();
+        silentAt.values().removeIf(then -> now - then > remembered);
+        failedAt.values().removeIf(then -> now - then > remembered);
+    }
+}

@@ -1,0 +1,56 @@
+package dev.decant.mover.groups;
+
+import dev.decant.protocol.move.MoveTask;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Whose copy each storage is, and which tables have been purged for good. A replica may return with a copy long after its table's
+ * facts were pruned, and nothing is deleted just because the catalog does not know it. So these records stay.
+ */
+public record StorageOwners(Ports ports) {
+    private static final String KEY = "-";
+
+    record Owner(String table, int incarnation) {
+        static Owner of(MoveTask task) {
+            return new Owner(task.table(), task.incarnation().number());
+        }
+    }
+
+    CompletableFuture<Void> record(Storage storage, Owner owner) {
+        return write(ownerOf(storage.id()), RecordCodec.out().text(owner.table).number(owner.incarnation));
+    }
+
+    CompletableFuture<Optional<Owner>> of(String storage) {
+        return MetadataReads.line(ports, ownerOf(storage), KEY)
+                .thenApply(row ->
+                        row.map(it -> RecordCodec.read(it.value(), in -> new Owner(in.text(), in.integer()))));
+    }
+
+    CompletableFuture<Void> recordEnd(Owner owner) {
+        return write(endOf(owner), RecordCodec.out());
+    }
+
+    CompletableFuture<Boolean> hasEnded(Owner owner) {
+        return MetadataReads.line(ports, endOf(owner), KEY).thenApply(Optional::isPresent);
+    }
+
+    private CompletableFuture<Void> write(MetadataPartition partition, RecordCodec.Out value) {
+        return ports.metadata().write(partition, List.of(new MetadataRow(KEY, 1, value.seal())));
+    }
+
+    private static MetadataPartition ownerOf(String storage) {
+        return MetadataPartition.inGroup("owners", storage);
+    }
+
+    private static MetadataPartition endOf(Owner owner) {
+        return MetadataPartition.inGroup("ended", owner.table + " " + owner.incarnation);
+    }
+}

@@ -1,0 +1,6 @@
+/**
+ * Moves on Decant's own store. A mover only says which replica does what, and no row passes through it.
+ *
+ * <p>Read {@link dev.decant.mover.groups.GroupSteps}, then {@link dev.decant.mover.groups.Copies}.
+ */
+package dev.decant.mover.groups;

@@ -1,0 +1,24 @@
+package dev.decant.operations.role;
+
+import dev.decant.mover.groups.GroupCapacity;
+import dev.decant.mover.groups.GroupRows;
+import dev.decant.mover.groups.NoChangeLog;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.WakeupChannel;
+import dev.decant.store.catalog.StoreClient;
+
+/** A server's or a mover's ports on Decant's own store. */
+public final class StorePorts {
+    private StorePorts() {}
+
+    public static Ports of(StoreClient store, WakeupChannel wakeup) {
+        return new Ports(
+                store.loop(),
+                store.metadata(),
+                new GroupRows(store.rows()),
+                new GroupCapacity(store),
+                new NoChangeLog(),
+                wakeup,
+                store.events());
+    }
+}

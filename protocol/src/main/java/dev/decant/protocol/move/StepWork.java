@@ -1,0 +1,38 @@
+package dev.decant.protocol.move;
+
+import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.row.Storage;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What the steps of a move ask of the store that holds its rows. Any of it may be repeated, by any mover, at any later time. */
+public interface StepWork {
+    /** This site's part of the step, after its handshake. The result goes into the confirmation. */
+    CompletableFuture<CopyTotals> perform(MoveTask task, Step step, TableIncarnation incarnation);
+
+    /** Fails unless the target has just answered in every site. */
+    CompletableFuture<Void> answeredLately(Storage target);
+
+    /** A held move may have waited for days, and a promotion can be cancelled only while its target answers. */
+    CompletableFuture<Void> beforePromotion(MoveTask task);
+
+    /** The last look before this site's clients depend on the target alone. */
+    CompletableFuture<Void> beforeSwitch(MoveTask task, TableIncarnation incarnation);
+
+    /** Whether this site's own facts will not do for the step's work. */
+    default boolean needsEverySitesFacts(Step step, TableIncarnation incarnation) {
+        return false;
+    }
+
+    /** What holds the step's work back, in words for an operator. */
+    Optional<String> obstacle(Step step);
+
+    /** The primary, unless it is the target already, as after an early cancel: that works with the destination dead. */
+    static Optional<Storage> source(TableIncarnation incarnation) {
+        return incarnation
+                .primary()
+                .filter(primary -> !incarnation.top().order().targets(primary));
+    }
+}

@@ -1,0 +1,86 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.SharedRounds;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.call.ReplicaCalls.Marks;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.quorum.Quorums;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A barrier gives this site's quorum of a group all that another site had acknowledged before. It takes the whole vectors of a
+ * quorum there, and waits until a quorum here covers them. It is about no shard, so any number of moves share it, and one dead
+ * replica in each site does not delay it.
+ */
+public final class Barriers {
+    /** A barrier's failure has these words if the other site answers, and its writes are slow to come. */
+    public static final String BACKLOG = "a backlog of writes";
+
+    private static final int MOST_DOUBLINGS = 6;
+
+    private record Link(long group, String site) {}
+
+    private final Quorums quorums;
+    private final StoreLimits limits;
+    private final SharedRounds<Link, Link, LogVector> vectors =
+            new SharedRounds<>(Integer.MAX_VALUE, (link, all) -> ask(link));
+    private final SharedRounds<Link, Link, Void> barriers =
+            new SharedRounds<>(Integer.MAX_VALUE, (link, all) -> run(link));
+
+    /** Behind a lasting backlog, marks that are taken anew too soon would never be covered. */
+    private final Map<Link, Integer> failures = new HashMap<>();
+
+    public Barriers(Quorums quorums, StoreLimits limits) {
+        this.quorums = quorums;
+        this.limits = limits;
+    }
+
+    public CompletableFuture<Void> pass(long group, String site) {
+        Link link = new Link(group, site);
+        return site.equals(quorums.peers().site()) ? Async.done() : barriers.join(link, link);
+    }
+
+    /** All that a quorum of that site has, at some moment after this call. */
+    public CompletableFuture<LogVector> vectorOf(long group, String site) {
+        Link link = new Link(group, site);
+        return vectors.join(link, link);
+    }
+
+    private CompletableFuture<LogVector> ask(Link link) {
+        return quorums.askAll(link.group, link.site, ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of()))
+                .thenApply(quorum ->
+                        quorum.stream().map(Answer::body).map(Marks::vector).reduce(LogVector.EMPTY, LogVector::raise));
+    }
+
+    private CompletableFuture<Void> run(Link link) {
+        Duration patience = limits.callTimeout().multipliedBy(2L << failures.getOrDefault(link, 0));
+        return vectors.join(link, link)
+                .thenCompose(vector -> quorums.askAll(
+                                link.group,
+                                quorums.peers().site(),
+                                holder -> quorums.peers()
+                                        .call(
+                                                holder,
+                                                ReplicaCalls.COVER,
+                                                new ReplicaCalls.Cover(vector, List.of(), patience),
+                                                patience.plus(limits.callTimeout())))
+                        .thenRun(() -> failures.remove(link))
+                        // Only a quorum that answers can be said to lag.
+                        .exceptionallyCompose(failure -> vectorOf(
+                                        link.group, quorums.peers().site())
+                                .thenRun(() -> {
+                                    failures.merge(link, 1, (before, one) -> Math.min(MOST_DOUBLINGS, before + 1));
+                                    throw new Unavailable(
+                                            quorums.peers().site() + " to take " + BACKLOG + " from " + link.site,
+                                            Async.cause(failure));
+                                })));
+    }
+}

@@ -1,0 +1,179 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.replica.LocalReplica;
+import dev.decant.store.transfer.MarkReader.Mark;
+import dev.decant.store.transfer.TransferCalls.Carry;
+import dev.decant.store.transfer.TransferCalls.Outcome;
+import dev.decant.store.transfer.TransferCalls.Receipt;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Gives this site's quorum of a storage that stays, the <em>keeper</em>, all that this replica has of a shard. The keeper's marks
+ * say what it has already, so it usually takes only the keys that were logged since. A purge is a carry between a seal and a delete.
+ */
+final class Carrier {
+    private static final int KEEPERS_AT_ONCE = 4;
+
+    private final Workbench bench;
+    private final LocalReplica run;
+
+    /** By this replica's shard, and then by the keeper's. One that is lost costs only time. */
+    private final Map<Shard, Map<Shard, Receipt>> receipts = new HashMap<>();
+
+    private final Map<Shard, CompletableFuture<Outcome>> purging = new HashMap<>();
+
+    Carrier(Workbench bench) {
+        this.bench = bench;
+        this.run = bench.run();
+    }
+
+    void keep(Receipt receipt) {
+        if (run.shard(receipt.from()).state() != ShardState.PURGED) {
+            receipts.computeIfAbsent(receipt.from(), first -> new HashMap<>()).put(receipt.keeper(), receipt);
+        }
+    }
+
+    /** All in one run: after a restart the disk may be another, with rows that were not carried. */
+    CompletableFuture<Outcome> purge(Carry carry, BooleanSupplier wanted) {
+        Shard shard = carry.from();
+        CompletableFuture<Outcome> purge = purging.get(shard);
+        if (purge == null) {
+            purge = run.seal(shard)
+                    .thenCompose(closed -> Safeguard.REPLICA_HANDS_OVER.holds()
+                            ? carry(carry, wanted)
+                            : CompletableFuture.completedFuture(Outcome.DONE))
+                    .thenCompose(carried -> run.purge(shard).thenApply(purged -> {
+                        receipts.remove(shard);
+                        return carried;
+                    }));
+            purging.put(shard, purge);
+            purge.whenComplete((outcome, failure) -> purging.remove(shard));
+        }
+        return purge;
+    }
+
+    CompletableFuture<Outcome> carry(Carry carry, BooleanSupplier wanted) {
+        Outcome[] total = {Outcome.DONE};
+        return (carry.forQuorum()
+                        ? bench.coverQuorum(carry.from(), Optional.of(carry.priority()), wanted)
+                        : Async.done())
+                .thenCompose(covered -> Async.forEach(
+                        run.shard(carry.from()).state() == ShardState.PURGED ? List.<Shard>of() : carry.keepers(),
+                        KEEPERS_AT_ONCE,
+                        keeper -> marksOf(keeper, receiptOf(carry.from(), keeper))
+                                .thenCompose(quorum -> carryTo(keeper, quorum, carry, wanted))
+                                .thenAccept(carried -> total[0] = total[0].then(carried))))
+                .thenApply(carried -> {
+                    // A replica that was purged meanwhile has shown no row, and handed them to some other keeper.
+                    if (carry.forQuorum()) {
+                        Workbench.requireFilled(run.shard(carry.from()));
+                    }
+                    return total[0];
+                });
+    }
+
+    private Receipt receiptOf(Shard from, Shard keeper) {
+        return receipts.getOrDefault(from, Map.of())
+                .getOrDefault(keeper, new Receipt(from, keeper, Lineage.NONE, Lineage.NONE));
+    }
+
+    /** Replicas follow each other with a small delay, so a receipt that was just given is worth a moment's wait. */
+    private CompletableFuture<List<Answer<Mark>>> marksOf(Shard keeper, Receipt receipt) {
+        LogVector had = receipt.keeperHad().of(keeper.storage());
+        return bench.marks()
+                .ofFilled(bench.site(), keeper)
+                .thenCompose(quorum -> least(quorum).of(keeper.storage()).covers(had)
+                        ? CompletableFuture.completedFuture(quorum)
+                        : bench.marks()
+                                .covering(
+                                        keeper,
+                                        had,
+                                        bench.limits().callTimeout().dividedBy(2))
+                                .exceptionallyCompose(failure -> bench.marks().ofFilled(bench.site(), keeper)));
+    }
+
+    private CompletableFuture<Outcome> carryTo(
+            Shard keeper, List<Answer<Mark>> quorum, Carry carry, BooleanSupplier wanted) {
+        Shard from = carry.from();
+        Receipt receipt = receiptOf(from, keeper);
+        Lineage least = least(quorum);
+        Lineage kept = least.covers(receipt.keeperHad()) || !Safeguard.RECEIPT_CHECKED.holds()
+                ? least.raise(receipt.carried())
+                : least;
+        LogVector since = kept.of(from.storage());
+        if (isAccountedFor(run.shard(from), kept) && since.covers(run.lastLogged(from))) {
+            return CompletableFuture.completedFuture(Outcome.DONE);
+        }
+        Lineage had = quorum.stream().map(it -> it.body().whole()).reduce(Lineage.NONE, Lineage::raise);
+        return bench.withSnapshot(snapshot -> {
+            ShardRecord shard = snapshot.shard(from);
+            Lineage carried = shard.mark(snapshot.vector());
+            Handover handover = new Handover(bench, snapshot, carry, keeper, wanted);
+            return (isAccountedFor(shard, kept) ? handover.loggedBeyond(since) : handover.whatIsLacking())
+                    .thenCompose(handed -> {
+                        Lineage keeperHad = had.raise(keeper.storage(), handover.keeperHad());
+                        if (shard.state().isSealed()) {
+                            return requireStillKept(keeper, keeperHad);
+                        }
+                        share(new Receipt(from, keeper, carried, keeperHad));
+                        return Async.done();
+                    })
+                    .thenApply(done -> handover.outcome());
+        });
+    }
+
+    /**
+     * Whether the keeper has the shard's unlogged rows. A fill that was cut short has left no lineage, and no table's name. Its rows
+     * are only copies, which are looked at once, before they are deleted.
+     */
+    private static boolean isAccountedFor(ShardRecord shard, Lineage kept) {
+        boolean mayBePartial = shard.state().isSealed() && shard.table().isEmpty();
+        return (!mayBePartial && kept.covers(shard.lineage())) || !Safeguard.CARRY_CHECKS_FILLS.holds();
+    }
+
+    /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */
+    private CompletableFuture<Void> requireStillKept(Shard keeper, Lineage keeperHad) {
+        return bench.marks()
+                .covering(keeper, keeperHad.of(keeper.storage()), bench.limits().callTimeout())
+                .thenAccept(quorum -> {});
+    }
+
+    /** The next carry may be from a neighbour, and each of them carries before it is purged. */
+    private void share(Receipt receipt) {
+        keep(receipt);
+        Async.bestEffort(bench.quorums()
+                .groups()
+                .group(receipt.from().group())
+                .thenCompose(group -> Async.map(
+                        group.candidatesIn(bench.site()).stream()
+                                .filter(it -> !it.id().equals(run.self().id()))
+                                .toList(),
+                        neighbour -> bench.quorums()
+                                .peers()
+                                .call(
+                                        neighbour,
+                                        TransferCalls.RECEIPT,
+                                        receipt,
+                                        bench.limits().callTimeout()))));
+    }
+
+    private static Lineage least(List<Answer<Mark>> quorum) {
+        return quorum.stream()
+                .map(it -> it.body().whole())
+                .reduce(Lineage::lower)
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.format.Holder;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.transfer.TransferCalls.Receivers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets one node's pieces to their receivers. It waits for all of them while they keep up, since one that misses a piece has to
+ * copy the whole shard from a neighbour. But a paused node must not hold up a move.
+ */
+final class Deliveries {
+    /** Of each priority, so that work which is held does not stand before work which is not. */
+    private static final int PIECES_IN_MEMORY = 4;
+
+    private final ProtocolLoop loop;
+    private final Duration grace;
+    private final Map<Optional<WorkPriority>, ConcurrencyLimiter> room = new HashMap<>();
+
+    /** By node, the pieces that are still on their way and that nobody waits for any more. */
+    private final Map<String, Integer> overdue = new HashMap<>();
+
+    /** The nodes that have taken no piece since one was overdue. They get no grace. */
+    private final Set<String> silent = new HashSet<>();
+
+    Deliveries(ProtocolLoop loop, StoreLimits limits) {
+        this.loop = loop;
+        this.grace = limits.callTimeout();
+    }
+
+    <T> CompletableFuture<T> withRoom(Optional<WorkPriority> pace, Supplier<CompletableFuture<T>> piece) {
+        return room.computeIfAbsent(pace, first -> new ConcurrencyLimiter(() -> PIECES_IN_MEMORY))
+                .pass(piece);
+    }
+
+    CompletableFuture<Void> deliver(Receivers to, Function<Holder, CompletableFuture<?>> send) {
+        List<Holder> prompt = to.holders().stream()
+                .filter(it -> !overdue.containsKey(it.node().name()))
+                .toList();
+        Delivery delivery = new Delivery(prompt.size() >= to.needed() ? prompt : to.holders(), to.needed());
+        List.copyOf(delivery.awaited)
+                .forEach(holder -> Async.call(() -> send.apply(holder).thenApply(taken -> true))
+                        .whenComplete((taken, failure) -> delivery.heard(holder, failure)));
+        return delivery.done;
+    }
+
+    private final class Delivery {
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+        final long began = loop.nanos();
+        final List<Holder> awaited;
+        int lacking;
+
+        Delivery(List<Holder> holders, int needed) {
+            this.awaited = new ArrayList<>(holders);
+            this.lacking = needed;
+        }
+
+        void heard(Holder holder, @Nullable Throwable failure) {
+            if (failure == null) {
+                silent.remove(holder.node().name());
+            }
+            if (!awaited.remove(holder)) {
+                overdue.computeIfPresent(holder.node().name(), (node, count) -> count == 1 ? null : count - 1);
+            } else if (failure == null && --lacking == 0 && !awaited.isEmpty()) {
+                Duration took = Duration.ofNanos(loop.nanos() - began);
+                boolean areSilent = awaited.stream()
+                        .allMatch(it -> silent.contains(it.node().name()));
+                loop.after(areSilent ? took : grace.plus(took.multipliedBy(2)), this::goOn);
+            } else if (failure != null && lacking > awaited.size()) {
+                done.completeExceptionally(failure);
+            } else if (awaited.isEmpty()) {
+                done.complete(null);
+            }
+        }
+
+        void goOn() {
+            awaited.forEach(holder -> overdue.merge(holder.node().name(), 1, Integer::sum));
+            awaited.forEach(holder -> silent.add(holder.node().name()));
+            awaited.clear();
+            done.complete(null);
+        }
+    }
+}

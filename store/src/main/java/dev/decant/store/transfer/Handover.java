@@ -1,0 +1,168 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.replica.ReplicaSnapshot;
+import dev.decant.store.transfer.TransferCalls.Carry;
+import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Writes rows of one snapshot to this site's quorum of one of the keeper's shards. They cross between sites without their documents. */
+final class Handover {
+    private final Workbench bench;
+    private final ReplicaSnapshot snapshot;
+    private final Carry carry;
+    private final Shard keeper;
+    private final HashRange range;
+    private final BooleanSupplier wanted;
+    private LogVector keeperHad = LogVector.EMPTY;
+    private Outcome outcome = Outcome.DONE;
+
+    Handover(Workbench bench, ReplicaSnapshot snapshot, Carry carry, Shard keeper, BooleanSupplier wanted) {
+        this.bench = bench;
+        this.snapshot = snapshot;
+        this.carry = carry;
+        this.keeper = keeper;
+        this.range = carry.from().range().within(keeper.range());
+        this.wanted = wanted;
+    }
+
+    /** Covers the vectors of the replicas that took the writes, as of when they did. */
+    LogVector keeperHad() {
+        return keeperHad;
+    }
+
+    Outcome outcome() {
+        return outcome;
+    }
+
+    /** Compares in full if the log does not reach back so far. */
+    CompletableFuture<Void> loggedBeyond(LogVector since) {
+        var walk = new Object() {
+            Optional<LogVector> next = Optional.of(since);
+        };
+        return Async.repeatWhile(() -> walk.next.isPresent(), () -> {
+            LogVector from = walk.next.orElseThrow();
+            return paced(() -> snapshot.loggedBeyond(
+                            carry.from(), from, bench.limits().carriedKeys()))
+                    .thenCompose(page -> {
+                        walk.next = page.flatMap(ReplicaSnapshot.LoggedKeys::next);
+                        return page.map(it -> writeKeys(it.keys())).orElseGet(this::whatIsLacking);
+                    });
+        });
+    }
+
+    private CompletableFuture<Void> writeKeys(List<Key> keys) {
+        Iterator<Key> rest =
+                keys.stream().filter(key -> range.contains(key.hash())).toList().iterator();
+        return Async.repeatWhile(
+                rest::hasNext,
+                () -> paced(() -> {
+                            List<Row> rows = new ArrayList<>();
+                            for (long bytes = 0;
+                                    rest.hasNext() && bytes < bench.limits().pageBytes(); ) {
+                                Optional<Row> row = snapshot.get(carry.from(), rest.next());
+                                row.ifPresent(rows::add);
+                                bytes += row.map(Pages::weightOf).orElse(0L);
+                            }
+                            return rows;
+                        })
+                        .thenCompose(this::write));
+    }
+
+    CompletableFuture<Void> whatIsLacking() {
+        HashRange[] rest = {range};
+        return Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
+            HashRange from = rest[0];
+            return paced(() -> {
+                        List<Row> rows = new ArrayList<>();
+                        return new RowPage(
+                                rows,
+                                Pages.scan(
+                                        snapshot,
+                                        carry.from(),
+                                        from,
+                                        bench.limits().pageBytes(),
+                                        rows::add));
+                    })
+                    .thenCompose(page -> {
+                        if (from.equals(range) && !page.rows().isEmpty()) {
+                            bench.ports()
+                                    .events()
+                                    .record(
+                                            Event.COMPARED_IN_FULL,
+                                            carry.from().storage(),
+                                            "with storage " + keeper.storage());
+                        }
+                        rest[0] = range.startingAt(page.end());
+                        return writeIfLacking(page.rows());
+                    });
+        });
+    }
+
+    private CompletableFuture<Void> writeIfLacking(List<Row> rows) {
+        if (rows.isEmpty()) {
+            return Async.done();
+        }
+        ReplicaCalls.Read read =
+                new ReplicaCalls.Read(keeper, rows.stream().map(Row::key).toList(), true);
+        return bench.quorums()
+                .askAll(keeper.group(), bench.site(), TransferCalls.HEADS, read)
+                .thenCompose(quorum -> {
+                    List<Map<Key, RowHead>> held = new ArrayList<>();
+                    for (Answer<TransferCalls.Heads> answer : quorum) {
+                        keeperHad = keeperHad.raise(answer.body().vector());
+                        held.add(answer.body().heads().stream().collect(Collectors.toMap(RowHead::key, head -> head)));
+                    }
+                    return write(rows.stream()
+                            .filter(row -> held.stream()
+                                    .map(heads -> heads.get(row.key()))
+                                    .anyMatch(head -> head == null || !head.covers(row.head())))
+                            .toList());
+                });
+    }
+
+    private CompletableFuture<Void> write(List<Row> rows) {
+        if (rows.isEmpty()) {
+            return Async.done();
+        }
+        long bytes = rows.stream()
+                .mapToLong(row -> Pages.requireIntact(carry.from(), row).bytes())
+                .sum();
+        return bench.quorums()
+                .askAll(keeper.group(), bench.site(), TransferCalls.KEEP, new ReplicaCalls.Write(keeper, rows, false))
+                .thenCompose(quorum -> {
+                    quorum.forEach(
+                            answer -> keeperHad = keeperHad.raise(answer.body().vector()));
+                    outcome = outcome.then(new Outcome(0, 0, rows.size(), bytes));
+                    return carry.bytesPerSecond() == 0
+                            ? Async.done()
+                            : Async.sleep(
+                                    bench.ports().loop(),
+                                    Duration.ofSeconds(bytes).dividedBy(carry.bytesPerSecond()));
+                });
+    }
+
+    private <T> CompletableFuture<T> paced(Supplier<T> work) {
+        Errands.requireWanted(wanted);
+        return bench.ports().workers().paced(carry.priority(), work);
+    }
+}

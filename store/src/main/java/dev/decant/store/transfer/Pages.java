@@ -1,0 +1,101 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.store.format.Shard;
+import dev.decant.store.replica.ReplicaSnapshot;
+import dev.decant.store.transfer.TransferCalls.Leaf;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Reads of a snapshot that end at a hash, once they have seen enough. They block. */
+final class Pages {
+    /** What a row costs beside its key and its document, so that a page of tiny rows is bounded too. */
+    private static final int ROW_OVERHEAD = 64;
+
+    private Pages() {}
+
+    static long weightOf(Row row) {
+        return row.bytes() + ROW_OVERHEAD;
+    }
+
+    /** Shows the visitor about so many bytes, and gives the hash up to which it has seen every row. That is beyond the start. */
+    static long scan(ReplicaSnapshot snapshot, Shard shard, HashRange range, long bytes, Consumer<Row> visitor) {
+        var scan = new Object() {
+            long end = range.to();
+            long lastHash = range.from();
+            long left = bytes;
+        };
+        snapshot.scan(shard, Key.first(range.from()), range.to(), row -> {
+            if (scan.left <= 0 && row.key().hash() != scan.lastHash) {
+                scan.end = row.key().hash();
+                return false;
+            }
+            scan.lastHash = row.key().hash();
+            scan.left -= weightOf(row);
+            visitor.accept(row);
+            return true;
+        });
+        return scan.end;
+    }
+
+    /** The same for several ranges, which ascend. */
+    static long scan(ReplicaSnapshot snapshot, Shard shard, List<HashRange> ranges, long bytes, Consumer<Row> visitor) {
+        long[] left = {bytes};
+        long end = 0;
+        for (int i = 0; i < ranges.size() && left[0] > 0; i++) {
+            end = scan(snapshot, shard, ranges.get(i), left[0], visitor.andThen(row -> left[0] -= weightOf(row)));
+        }
+        return end;
+    }
+
+    static Row requireIntact(Shard shard, Row row) {
+        if (!row.isIntact()) {
+            throw new Unavailable("bad checksum at key \"%s\" of storage %s; put or delete that key to replace it"
+                    .formatted(row.key().text(), shard.storage()));
+        }
+        return row;
+    }
+
+    /** The fingerprint stands for the key and the document only if the row's checksum has been checked. */
+    static long digest(long before, Row row) {
+        RowHead head = row.head();
+        long digest = mix(before, head.key().hash());
+        digest = mix(digest, head.version().micros());
+        digest = mix(digest, head.version().tag());
+        digest = mix(digest, head.claim());
+        return mix(digest, head.fingerprint());
+    }
+
+    /** A step of SplitMix64. */
+    private static long mix(long before, long word) {
+        long bits = (before ^ word) + 0x9e3779b97f4a7c15L;
+        bits = (bits ^ (bits >>> 30)) * 0xbf58476d1ce4e5b9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
+        return bits ^ (bits >>> 31);
+    }
+
+    /** The ranges of those leaves for which this snapshot's intact rows give another digest. */
+    static List<HashRange> differing(ReplicaSnapshot snapshot, Shard shard, HashRange range, List<Leaf> leaves) {
+        long[] digests = new long[leaves.size()];
+        int[] at = {0};
+        scan(snapshot, shard, range, Long.MAX_VALUE, row -> {
+            while (row.key().hash() >= leaves.get(at[0]).end()) {
+                at[0]++;
+            }
+            if (row.isIntact()) {
+                digests[at[0]] = digest(digests[at[0]], row);
+            }
+        });
+        return HashRange.union(IntStream.range(0, digests.length)
+                .filter(i -> digests[i] != leaves.get(i).digest())
+                .mapToObj(i -> new HashRange(
+                        i == 0 ? range.from() : leaves.get(i - 1).end(),
+                        leaves.get(i).end()))
+                .toList());
+    }
+}

@@ -1,0 +1,221 @@
+package dev.decant.store.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.port.Disks;
+import dev.decant.store.replica.LocalReplica;
+import dev.decant.store.replica.LocalReplica.Piece;
+import dev.decant.store.transfer.TransferCalls.Load;
+import dev.decant.store.transfer.TransferCalls.Mend;
+import dev.decant.store.transfer.TransferCalls.Mending;
+import dev.decant.store.transfer.TransferCalls.Outcome;
+import dev.decant.store.transfer.TransferCalls.Verify;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * The receiving side of {@link PieceSender}. A shard is filled once <em>this run</em> has verified all of its hashes. No mover's
+ * checkpoint could prove that, as the disk may have been put back since.
+ */
+final class PieceReceiver {
+    /** A load leaves a twentieth of the disk, but no more than this, to clients' writes and to compaction. */
+    private static final long MOST_RESERVED = 10L << 30;
+
+    /** What has been verified of a shard since its last load. */
+    private static final class Verified {
+        final CompletableFuture<Void> loads;
+        final List<HashRange> loaded;
+        List<HashRange> ranges = List.of();
+        Lineage least = Lineage.NONE;
+
+        Verified(CompletableFuture<Void> loads, List<HashRange> loaded) {
+            this.loads = loads;
+            this.loaded = loaded;
+        }
+
+        static Verified nothing() {
+            return new Verified(Async.done(), List.of());
+        }
+
+        Verified afterLoad(HashRange range, CompletableFuture<Void> stored) {
+            return new Verified(Async.bestEffort(CompletableFuture.allOf(loads, stored)), with(loaded, range));
+        }
+
+        /** Mending all of it would log it, and so send it between the sites. It is loaded again instead, or copied from a neighbour. */
+        boolean hasMissedLoad(HashRange range, List<HashRange> differing) {
+            return !isWithin(range, loaded)
+                    && 2 * differing.stream().mapToDouble(HashRange::fraction).sum() > range.fraction();
+        }
+
+        static boolean isWithin(HashRange range, List<HashRange> union) {
+            return range.withinAny(union).equals(List.of(range));
+        }
+
+        static List<HashRange> with(List<HashRange> union, HashRange range) {
+            return HashRange.union(
+                    Stream.concat(union.stream(), Stream.of(range)).toList());
+        }
+
+        void add(HashRange range, Lineage lineage) {
+            if (!isWithin(range, ranges)) {
+                least = ranges.isEmpty() ? lineage : least.lower(lineage);
+                ranges = with(ranges, range);
+            }
+        }
+    }
+
+    private final Workbench bench;
+    private final LocalReplica run;
+    private final Map<Shard, Verified> verified = new HashMap<>();
+
+    PieceReceiver(Workbench bench) {
+        this.bench = bench;
+        this.run = bench.run();
+    }
+
+    void forget(Shard shard) {
+        verified.remove(shard);
+    }
+
+    /** A filled shard takes no more unlogged rows, so its lineage accounts for all that it has. A purge rests on that. */
+    CompletableFuture<Outcome> load(Load load) {
+        bench.requireRun(load.run());
+        if (requireUnsealed(load.shard()).state() == ShardState.FILLED) {
+            return CompletableFuture.completedFuture(Outcome.DONE);
+        }
+        long bytes = Stream.concat(load.unlogged().stream(), load.logged().stream())
+                .mapToLong(Pages::weightOf)
+                .sum();
+        requireRoom(bytes);
+        load.logged().forEach(row -> Pages.requireIntact(load.shard(), row));
+        CompletableFuture<Void> stored =
+                CompletableFuture.allOf(storeUnlogged(load), write(load.shard(), load.logged()));
+        verified.put(
+                load.shard(),
+                verified.getOrDefault(load.shard(), Verified.nothing()).afterLoad(load.range(), stored));
+        return stored.thenApply(done -> Outcome.DONE);
+    }
+
+    private CompletableFuture<Void> storeUnlogged(Load load) {
+        return load.unlogged().isEmpty()
+                ? Async.done()
+                : run.load(List.of(new Piece(load.shard(), load.unlogged())), load.pace());
+    }
+
+    CompletableFuture<Outcome> verify(Verify verify, BooleanSupplier wanted) {
+        Shard shard = verify.shard();
+        // A fill that is repeated would raise some replicas' lineages, and have the others copy for nothing.
+        if (requireUnsealed(shard).state() == ShardState.FILLED
+                && !verify.source().shard().equals(shard)) {
+            return CompletableFuture.completedFuture(Outcome.DONE);
+        }
+        Verified soFar = verified.computeIfAbsent(shard, first -> Verified.nothing());
+        return soFar.loads
+                .thenCompose(loaded -> bench.read(
+                        verify.pace(), snapshot -> Pages.differing(snapshot, shard, verify.range(), verify.leaves())))
+                .thenCompose(differing -> {
+                    if (!Safeguard.VERIFY_FILL.holds()) {
+                        return count(verify, soFar);
+                    }
+                    return soFar.hasMissedLoad(verify.range(), differing)
+                            ? Async.done()
+                            : mend(verify, differing, wanted).thenCompose(mended -> count(verify, soFar));
+                })
+                .thenApply(done -> Outcome.DONE);
+    }
+
+    private CompletableFuture<Void> count(Verify verify, Verified soFar) {
+        Shard shard = verify.shard();
+        soFar.add(verify.range(), verify.lineage());
+        return soFar.ranges.equals(List.of(shard.range())) && verified.remove(shard, soFar)
+                ? run.markFilled(shard, verify.source().table(), soFar.least)
+                : Async.done();
+    }
+
+    private CompletableFuture<Void> mend(Verify verify, List<HashRange> differing, BooleanSupplier wanted) {
+        List<HashRange> rest = new ArrayList<>(differing);
+        return Async.repeatWhile(() -> !rest.isEmpty(), () -> {
+            Errands.requireWanted(wanted);
+            List<HashRange> ranges = List.copyOf(rest);
+            return mendStart(verify, ranges).thenAccept(end -> {
+                rest.clear();
+                rest.addAll(HashRange.ALL.startingAt(end).withinAny(ranges));
+            });
+        });
+    }
+
+    /**
+     * Whatever differs is logged, since some site may lack it. That goes for a row that the source no longer has too: it has lost
+     * the row, so no lineage would account for it.
+     *
+     * @return the hash up to which the ranges are mended
+     */
+    private CompletableFuture<Long> mendStart(Verify verify, List<HashRange> ranges) {
+        Shard shard = verify.shard();
+        Map<Key, Row> own = new LinkedHashMap<>();
+        return bench.read(verify.pace(), snapshot -> {
+                    long end =
+                            Pages.scan(snapshot, shard, ranges, bench.limits().pageBytes(), row -> {
+                                if (row.isIntact()) {
+                                    own.put(row.key(), row);
+                                }
+                            });
+                    return new Mend(
+                            verify.source().shard(),
+                            verify.source().run(),
+                            HashRange.ALL.endingAt(end).withinAny(ranges),
+                            own.values().stream().map(Row::head).toList());
+                })
+                .thenCompose(mend -> bench.quorums()
+                        .peers()
+                        .call(
+                                verify.source().holder(),
+                                TransferCalls.MEND,
+                                mend,
+                                bench.limits().callTimeout().multipliedBy(3)))
+                .thenCompose(answer -> {
+                    Mending mending = answer.body();
+                    List<Row> rows = new ArrayList<>();
+                    mending.rows().forEach(row -> rows.add(Pages.requireIntact(shard, row)));
+                    mending.surplus().forEach(key -> rows.add(requireNonNull(own.get(key))));
+                    requireRoom(rows.stream().mapToLong(Pages::weightOf).sum());
+                    return write(shard, rows).thenApply(written -> mending.end());
+                });
+    }
+
+    private CompletableFuture<Void> write(Shard shard, List<Row> rows) {
+        return rows.isEmpty() ? Async.done() : run.write(shard, rows, false);
+    }
+
+    private ShardRecord requireUnsealed(Shard shard) {
+        ShardRecord record = run.shard(shard);
+        if (record.state().isSealed()) {
+            throw new Unavailable(MarkReader.whyNot(record));
+        }
+        return record;
+    }
+
+    private void requireRoom(long bytes) {
+        Disks.Space space = bench.ports().disks().space();
+        long reserved = Math.min(MOST_RESERVED, (space.usedBytes() + space.freeBytes()) / 20);
+        if (bytes > 0 && space.freeBytes() - bytes < reserved) {
+            throw new Unavailable("it has no room on its disk: " + (space.freeBytes() >> 20) + " MiB are free");
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Call.Callee;
+import dev.decant.store.call.Call.Nothing;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.format.Tag;
+import dev.decant.store.port.Network.Lane;
+import java.util.List;
+import java.util.Optional;
+
+/** The calls of moves. Those that answer with an {@link Outcome} may take any time, and are made through {@link Errands}. */
+public final class TransferCalls {
+    /** Asks again about work that has not ended. */
+    public static final Call<Await, Outcome> AWAIT = errand(50, "await", Lane.STREAM, Await.class);
+
+    /** Has a filled shard's replica give the start of a range to other replicas, or verify what they have of it. */
+    public static final Call<Send, Outcome> SEND = errand(51, "send", Lane.STREAM, Send.class);
+
+    public static final Call<Load, Outcome> LOAD = errand(52, "load", Lane.BULK, Load.class);
+    public static final Call<Verify, Outcome> VERIFY = errand(53, "verify", Lane.BULK, Verify.class);
+    public static final Call<Mend, Mending> MEND =
+            new Call<>(54, "mend", Callee.REPLICA, Lane.BULK, Mend.class, Mending.class);
+
+    /** Fills a shard with nothing. */
+    public static final Call<Open, Nothing> OPEN =
+            new Call<>(55, "open", Callee.VOTER, Lane.CLIENT, Open.class, Nothing.class);
+
+    public static final Call<Carry, Outcome> CARRY = errand(56, "carry", Lane.STREAM, Carry.class);
+    public static final Call<Receipt, Nothing> RECEIPT =
+            new Call<>(57, "receipt", Callee.REPLICA, Lane.STREAM, Receipt.class, Nothing.class);
+
+    /** Seals the shard, carries from it, and deletes it. */
+    public static final Call<Carry, Outcome> PURGE = errand(58, "purge", Lane.STREAM, Carry.class);
+
+    /** Has a replica copy a shard from one of another site. */
+    public static final Call<Restore, Outcome> RESTORE = errand(59, "restore", Lane.STREAM, Restore.class);
+
+    public static final Call<AskInventory, Inventory> INVENTORY =
+            new Call<>(60, "inventory", Callee.REPLICA, Lane.STREAM, AskInventory.class, Inventory.class);
+
+    /** Like {@link ReplicaCalls#MARKS}, of a replica that need not vote. */
+    public static final Call<ReplicaCalls.AskMarks, ReplicaCalls.Marks> RECORDS = new Call<>(
+            61, "records", Callee.REPLICA, Lane.CLIENT, ReplicaCalls.AskMarks.class, ReplicaCalls.Marks.class);
+
+    public static final Call<ReplicaCalls.AskMarks, Sizes> SIZES =
+            new Call<>(62, "sizes", Callee.VOTER, Lane.CLIENT, ReplicaCalls.AskMarks.class, Sizes.class);
+    public static final Call<Policy, Spending> POLICY =
+            new Call<>(63, "policy", Callee.NODE, Lane.CLIENT, Policy.class, Spending.class);
+    public static final Call<Nothing, Moment.Reading> UPTIME =
+            new Call<>(64, "uptime", Callee.NODE, Lane.CLIENT, Nothing.class, Moment.Reading.class);
+    public static final Call<AskUsage, Usage> USAGE =
+            new Call<>(65, "usage", Callee.NODE, Lane.CLIENT, AskUsage.class, Usage.class);
+
+    /** A carry's read and its write. Unlike a client's, they tell the vector as of then, which its receipt needs. */
+    public static final Call<ReplicaCalls.Read, Heads> HEADS =
+            new Call<>(66, "heads", Callee.VOTER, Lane.BULK, ReplicaCalls.Read.class, Heads.class);
+
+    public static final Call<ReplicaCalls.Write, Heads> KEEP =
+            new Call<>(67, "keep", Callee.VOTER, Lane.STREAM, ReplicaCalls.Write.class, Heads.class);
+
+    private TransferCalls() {}
+
+    private static <Q extends Record> Call<Q, Outcome> errand(int code, String name, Lane lane, Class<Q> request) {
+        return new Call<>(code, name, Callee.REPLICA, lane, request, Outcome.class);
+    }
+
+    /**
+     * @param ticket what to {@link #AWAIT}, or 0 if the work is done
+     * @param end the hash up to which a {@link Send} got
+     */
+    public record Outcome(
+            @Tag(1) long ticket,
+            @Tag(2) long end,
+            @Tag(3) long rows,
+            @Tag(4) long bytes) {
+        public static final Outcome DONE = new Outcome(0, 0, 0, 0);
+
+        public Outcome then(Outcome later) {
+            return new Outcome(0, later.end, rows + later.rows, bytes + later.bytes);
+        }
+    }
+
+    public record Await(@Tag(1) long ticket) {}
+
+    /**
+     * @param needed how many of the holders must take each piece
+     * @param run the only run of the holder that may, or 0 for any
+     */
+    public record Receivers(
+            @Tag(1) Shard shard,
+            @Tag(2) List<Holder> holders,
+            @Tag(3) int needed,
+            @Tag(4) long run) {}
+
+    /**
+     * @param baseline for a load: rows that were logged beyond it are logged by the receivers too. Absent for a verification
+     * @param forQuorum whether the sender must first have all that its site's quorum has
+     * @param pace absent for a join
+     */
+    public record Send(
+            @Tag(1) Shard from,
+            @Tag(2) Receivers to,
+            @Tag(3) HashRange range,
+            @Tag(4) long bytes,
+            @Tag(5) Optional<Baseline> baseline,
+            @Tag(6) boolean forQuorum,
+            @Tag(7) Optional<WorkPriority> pace) {}
+
+    public record Baseline(@Tag(1) LogVector vector) {}
+
+    public record Load(
+            @Tag(1) Shard shard,
+            @Tag(2) long run,
+            @Tag(3) List<Row> unlogged,
+            @Tag(4) List<Row> logged,
+            @Tag(5) Optional<WorkPriority> pace,
+            @Tag(6) HashRange range) {}
+
+    /** The digest of the rows from the end of the leaf before up to, and without, this hash. */
+    public record Leaf(@Tag(1) long end, @Tag(2) long digest) {}
+
+    /** One run of the replica that a piece comes from. */
+    public record Source(
+            @Tag(1) Holder holder,
+            @Tag(2) long run,
+            @Tag(3) Shard shard,
+            @Tag(4) String table) {}
+
+    /** @param lineage what the receiver has of this range, once it has all that the leaves stand for */
+    public record Verify(
+            @Tag(1) Shard shard,
+            @Tag(2) Source source,
+            @Tag(3) HashRange range,
+            @Tag(4) List<Leaf> leaves,
+            @Tag(5) Lineage lineage,
+            @Tag(6) Optional<WorkPriority> pace) {}
+
+    /** @param heads of all that the caller has in those ranges, which ascend */
+    public record Mend(
+            @Tag(1) Shard shard,
+            @Tag(2) long run,
+            @Tag(3) List<HashRange> ranges,
+            @Tag(4) List<RowHead> heads) {}
+
+    /** Up to the hash {@code end}, the rows that the caller lacks, and the keys of which it has more than the source. */
+    public record Mending(
+            @Tag(1) List<Row> rows,
+            @Tag(2) List<Key> surplus,
+            @Tag(3) long end) {}
+
+    public record Open(@Tag(1) Shard shard, @Tag(2) String table) {}
+
+    /**
+     * @param keepers the shards of the storage that stays which share hashes with this one. None for a deleted table
+     * @param forQuorum see {@link Send}
+     * @param bytesPerSecond 0 for no limit
+     */
+    public record Carry(
+            @Tag(1) Shard from,
+            @Tag(2) List<Shard> keepers,
+            @Tag(3) boolean forQuorum,
+            @Tag(4) WorkPriority priority,
+            @Tag(5) long bytesPerSecond) {}
+
+    /** While the keeper's quorum covers {@code keeperHad}, it has all that {@code carried} stands for. */
+    public record Receipt(
+            @Tag(1) Shard from,
+            @Tag(2) Shard keeper,
+            @Tag(3) Lineage carried,
+            @Tag(4) Lineage keeperHad) {}
+
+    public record Heads(@Tag(1) LogVector vector, @Tag(2) List<RowHead> heads) {}
+
+    public record Restore(@Tag(1) Shard shard, @Tag(2) Holder from) {}
+
+    /**
+     * For the shards that are sealed, or have logged anything beyond the vector. If the replica is in another run by now, for
+     * all. Purged shards are left out.
+     *
+     * @param after the last shard of the page before
+     */
+    public record AskInventory(
+            @Tag(1) long run,
+            @Tag(2) LogVector since,
+            @Tag(3) Optional<Shard> after) {}
+
+    public record Held(
+            @Tag(1) Shard shard,
+            @Tag(2) ShardState state,
+            @Tag(3) String table) {}
+
+    public record Inventory(
+            @Tag(1) LogVector vector,
+            @Tag(2) List<Held> shards,
+            @Tag(3) boolean hasMore) {}
+
+    /** Before compression, in the order of the shards. */
+    public record Sizes(@Tag(1) List<Long> bytes) {}
+
+    /** See {@link dev.decant.protocol.port.BackgroundPolicy}. */
+    public record Policy(
+            @Tag(1) long shareStamp,
+            @Tag(2) int sharePercent,
+            @Tag(3) long holdStamp,
+            @Tag(4) long holdMillis) {}
+
+    /** See {@link dev.decant.protocol.port.NodeLoad}. */
+    public record Spending(
+            @Tag(1) int requests,
+            @Tag(2) int budget,
+            @Tag(3) int network,
+            @Tag(4) int waiting) {}
+
+    public record AskUsage(@Tag(1) List<Long> groups) {}
+
+    /** @param usedBytes about what those groups take of the node's disk */
+    public record Usage(@Tag(1) long usedBytes, @Tag(2) long freeBytes) {}
+}

@@ -1,0 +1,75 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.port.NodePorts;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.quorum.Quorums;
+import dev.decant.store.replica.LocalReplica;
+import dev.decant.store.replica.ReplicaSnapshot;
+import dev.decant.store.transfer.MarkReader.Mark;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** What the parts that move one replica's rows have in common. */
+record Workbench(
+        LocalReplica run, NodePorts ports, StoreLimits limits, Quorums quorums, MarkReader marks, Errands errands) {
+    String site() {
+        return run.self().site();
+    }
+
+    <T> CompletableFuture<T> work(Optional<WorkPriority> pace, Supplier<T> work) {
+        return pace.map(priority -> ports.workers().paced(priority, work))
+                .orElseGet(() -> ports.workers().now(work));
+    }
+
+    <T> CompletableFuture<T> withSnapshot(Function<ReplicaSnapshot, CompletableFuture<T>> work) {
+        return run.snapshot()
+                .thenCompose(snapshot ->
+                        Async.call(() -> work.apply(snapshot)).whenComplete((result, failure) -> snapshot.close()));
+    }
+
+    <T> CompletableFuture<T> read(Optional<WorkPriority> pace, Function<ReplicaSnapshot, T> read) {
+        return withSnapshot(snapshot -> work(pace, () -> read.apply(snapshot)));
+    }
+
+    /** @param expected 0 for any */
+    void requireRun(long expected) {
+        if (expected != 0 && expected != run.voice().run()) {
+            throw new Unavailable("it has started anew");
+        }
+    }
+
+    static ShardRecord requireFilled(ShardRecord shard) {
+        if (shard.state() != ShardState.FILLED) {
+            throw new Unavailable(MarkReader.whyNot(shard));
+        }
+        return shard;
+    }
+
+    /** Done once this replica serves the shard, and has all that its site's quorum had of it at the call. */
+    CompletableFuture<Void> coverQuorum(Shard shard, Optional<WorkPriority> pace, BooleanSupplier wanted) {
+        requireFilled(run.shard(shard));
+        if (!Safeguard.READER_COVERS.holds()) {
+            return Async.done();
+        }
+        return marks.ofFilled(site(), shard)
+                .thenCompose(quorum -> Async.forEach(quorum, 1, answer -> cover(answer, pace, wanted)))
+                .thenRun(() -> requireFilled(run.shard(shard)));
+    }
+
+    private CompletableFuture<Void> cover(Answer<Mark> other, Optional<WorkPriority> pace, BooleanSupplier wanted) {
+        return run.cover(other.body().vector(), limits.callTimeout())
+                .thenCompose(covered -> new ShardCopy(this, other.from(), pace, wanted)
+                        .upTo(other.body().shard()));
+    }
+}
