@@ -22,10 +22,13 @@ public final class StorageMain {
             System.err.println("usage: StorageMain --config FILE");
             return 2;
         }
-        // Beside the rest of the start. If it fails, it does so again where that is reported.
-        CompletableFuture.runAsync(RocksLibrary::load);
+        // A start is mostly the loading of classes, so some load on another core. A failure is met again, and reported then.
+        CompletableFuture<?> logging = CompletableFuture.runAsync(LoggerFactory::getILoggerFactory);
+        logging.thenRunAsync(RocksLibrary::load);
         try {
-            StorageProcess.run(StorageConfig.read(Path.of(args[1])), wall);
+            StorageConfig config = StorageConfig.read(Path.of(args[1]));
+            logging.join();
+            StorageProcess.run(config, wall);
             return 0;
         } catch (IOException | InterruptedException | RuntimeException e) {
             Throwable cause = Async.cause(e);
