@@ -31,5 +31,12 @@
       <!-- For every 64-bit Linux, ARM too. -->
       <classifier>linux64</classifier>
     </dependency>
+    <dependency>
+      <!-- Its disks are held to the same contract. -->
+      <groupId>dev.decant</groupId>
+      <artifactId>decant-sim</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

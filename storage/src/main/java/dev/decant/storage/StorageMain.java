@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
 
 /** A storage node's entry point: {@code StorageMain --config FILE}. */
 public final class StorageMain {
@@ -22,7 +23,8 @@ public final class StorageMain {
             System.err.println("usage: StorageMain --config FILE");
             return 2;
         }
-        // A start is mostly the loading of classes, so some load on another core. A failure is met again, and reported then.
+        // A start is mostly the loading of classes, so some load on another core. A failure is met again, and reported
+        // then.
         CompletableFuture<?> logging = CompletableFuture.runAsync(LoggerFactory::getILoggerFactory);
         logging.thenRunAsync(RocksLibrary::load);
         try {

@@ -30,6 +30,7 @@ final class RocksDisk implements Disk {
     private final Staging staging;
     private final SpaceReclaimer reclaimer;
     private final SmallFiles smallFiles;
+    private final Scrubber scrubber;
     private final FileWatch watch;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
@@ -47,6 +48,7 @@ final class RocksDisk implements Disk {
         this.staging = new Staging(database, writer, threads.chores(), activity);
         this.reclaimer = new SpaceReclaimer(database, writer);
         this.smallFiles = new SmallFiles(database, SmallFiles.MANY);
+        this.scrubber = new Scrubber(database);
         this.watch = new FileWatch(database, writer);
         writer.start();
     }
@@ -191,6 +193,10 @@ final class RocksDisk implements Disk {
 
     SmallFiles smallFiles() {
         return smallFiles;
+    }
+
+    Scrubber scrubber() {
+        return scrubber;
     }
 
     FileWatch watch() {

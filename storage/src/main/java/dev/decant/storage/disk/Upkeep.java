@@ -22,7 +22,7 @@ import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What is done to open disks unasked: watching their files, pacing their compaction, and giving back space. */
+/** What is done to open disks unasked: watching and checking their files, pacing their compaction, and giving back space. */
 final class Upkeep implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger("disk");
 
@@ -62,6 +62,7 @@ final class Upkeep implements AutoCloseable {
     void reclaim() {
         forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld));
         forEachDisk(disk -> disk.smallFiles().merge(budget::isHeld));
+        forEachDisk(disk -> disk.scrubber().checkIfDue(budget::isHeld));
     }
 
     /** How many disks have a flush, a compaction or reclaiming under way or due. */

@@ -299,6 +299,17 @@ class DamagedFilesTest {
         assertFailed(DiskFailure.Kind.DAMAGED);
     }
 
+    @Test
+    void rotInRowsThatNobodyReadsIsFoundWithinOneRound() throws IOException {
+        ingest("m");
+        machine.files(ROWS).forEach(any -> disk.scrubber().checkNext());
+        flip(last(ROWS), Files.size(last(ROWS)) / 2);
+        assertThatThrownBy(
+                        () -> machine.files(ROWS).forEach(any -> disk.scrubber().checkNext()))
+                .isInstanceOf(DiskFailure.class);
+        assertFailed(DiskFailure.Kind.DAMAGED);
+    }
+
     /** The next files of that kind are links to a device that is always full. */
     @ParameterizedTest
     @ValueSource(strings = {"log", "sst"})

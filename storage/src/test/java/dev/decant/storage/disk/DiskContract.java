@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,20 @@ abstract class DiskContract {
     /** Ends the process and starts another, after a reboot or without one. */
     abstract void restart(boolean rebooted);
 
+    abstract <T> T offLoop(Supplier<T> work);
+
+    private Map<String, String> rows(Disk disk) {
+        return offLoop(() -> Rows.in(disk));
+    }
+
+    private Map<String, String> rows(DiskSnapshot snapshot) {
+        return offLoop(() -> Rows.in(snapshot));
+    }
+
+    private Disk.StagedFile stage(Disk disk, List<Disk.Entry> entries) {
+        return offLoop(() -> disk.stage(entries));
+    }
+
     private Disk open() {
         return await(disks().open(CLUSTER, REPLICA, false, failure -> {}));
     }
@@ -47,7 +62,7 @@ abstract class DiskContract {
                 .put(Column.ROWS, Rows.bytes("b"), Rows.bytes("2"))
                 .delete(Column.STATE, Rows.bytes("c"))));
 
-        assertThat(Rows.in(disk)).isEqualTo(Map.of("b", "2", "c", "1", "d", ""));
+        assertThat(rows(disk)).isEqualTo(Map.of("b", "2", "c", "1", "d", ""));
         assertThat(await(disk.get(Column.ROWS, List.of(Rows.bytes("d"), Rows.bytes("a"), Rows.bytes("b")))))
                 .map(it -> it.map(Rows::text).orElse("none"))
                 .containsExactly("", "none", "2");
@@ -63,9 +78,12 @@ abstract class DiskContract {
 
         List<Integer> seen = new ArrayList<>();
         try (DiskSnapshot snapshot = disk.snapshot()) {
-            snapshot.scan(
-                    Column.ROWS, new byte[] {1}, new byte[] {(byte) 0xf0}, (key, value) -> seen.add(key[0] & 0xff));
-            snapshot.scan(Column.ROWS, Rows.FIRST, Rows.LAST, (key, value) -> !seen.add(key[0] & 0xff));
+            offLoop(() -> {
+                snapshot.scan(
+                        Column.ROWS, new byte[] {1}, new byte[] {(byte) 0xf0}, (key, value) -> seen.add(key[0] & 0xff));
+                snapshot.scan(Column.ROWS, Rows.FIRST, Rows.LAST, (key, value) -> !seen.add(key[0] & 0xff));
+                return seen;
+            });
         }
         assertThat(seen).containsExactly(1, 0x7f, 0x80, 0);
     }
@@ -76,11 +94,11 @@ abstract class DiskContract {
         await(disk.write(Rows.put("a", "1")));
         DiskSnapshot snapshot = disk.snapshot();
         await(disk.write(Rows.put("a", "2")));
-        await(disk.ingest(List.of(disk.stage(Rows.entries("b", 400)))));
-        assertThat(Rows.in(snapshot)).isEqualTo(Map.of("a", "1"));
+        await(disk.ingest(List.of(stage(disk, Rows.entries("b", 400)))));
+        assertThat(rows(snapshot)).isEqualTo(Map.of("a", "1"));
 
         await(disk.close());
-        assertThatThrownBy(() -> Rows.in(snapshot)).isInstanceOf(DiskFailure.class);
+        assertThatThrownBy(() -> rows(snapshot)).isInstanceOf(DiskFailure.class);
         snapshot.close();
         snapshot.close();
     }
@@ -90,8 +108,8 @@ abstract class DiskContract {
     void anIngestTakesItsTurnAmongTheWrites(int rows) {
         Disk disk = open();
         List<Disk.Entry> entries = Rows.entries("a", rows);
-        Disk.StagedFile file = disk.stage(entries);
-        disk.stage(Rows.entries("never", rows)).discard();
+        Disk.StagedFile file = stage(disk, entries);
+        stage(disk, Rows.entries("never", rows)).discard();
         disk.write(Rows.put("a000000", "before"));
         disk.ingest(List.of(file));
         await(disk.write(Rows.put("a000001", "after")));
@@ -99,7 +117,7 @@ abstract class DiskContract {
 
         Map<String, String> expected = Rows.of(entries);
         expected.put("a000001", "after");
-        assertThat(Rows.in(open())).isEqualTo(expected);
+        assertThat(rows(open())).isEqualTo(expected);
     }
 
     @Test
@@ -109,7 +127,7 @@ abstract class DiskContract {
         disk.vouch(Rows.bytes("the first"));
         disk.vouch(Rows.bytes("last"));
         await(disk.write(Rows.put("a", "1")));
-        await(disk.ingest(List.of(disk.stage(Rows.entries("b", 400)))));
+        await(disk.ingest(List.of(stage(disk, Rows.entries("b", 400)))));
         for (int i = 0; i < 2; i++) {
             restart(false);
             assertThat(open().proof().map(Rows::text)).contains("last");
@@ -118,7 +136,7 @@ abstract class DiskContract {
         restart(true);
         Disk rebooted = open();
         assertThat(rebooted.proof()).isEmpty();
-        assertThat(Rows.in(rebooted)).hasSize(401);
+        assertThat(rows(rebooted)).hasSize(401);
     }
 
     @ParameterizedTest
@@ -126,7 +144,7 @@ abstract class DiskContract {
     void aFolderThatIsSetAsideOrDeletedOpensEmptyAndUnproven(boolean isKept) {
         for (int i = 0; i < 3; i++) {
             Disk disk = open();
-            assertThat(Rows.in(disk)).isEmpty();
+            assertThat(rows(disk)).isEmpty();
             assertThat(disk.proof()).isEmpty();
             disk.vouch(Rows.bytes("votes"));
             await(disk.write(Rows.put("a", "1")));

@@ -4,6 +4,7 @@ import dev.decant.store.port.Disks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,11 @@ class RocksContractTest extends DiskContract {
     @Override
     <T> T await(CompletableFuture<T> future) {
         return Machine.await(future);
+    }
+
+    @Override
+    <T> T offLoop(Supplier<T> work) {
+        return work.get();
     }
 
     @Override
