@@ -1,5 +1,6 @@
 package dev.decant.cluster;
 
+import java.util.Optional;
 import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
@@ -37,14 +38,14 @@ final class AddressAssignment {
                 shape.ringOfCatalog(),
                 services,
                 shape.lease(),
-                !shape.cqlOnly());
+                !shape.cqlOnly(), shape.store(), Optional.empty());
     }
 
     private Ring ring(String name) {
         List<Ring.Node> nodes = new ArrayList<>();
         for (String site : shape.siteNames()) {
             for (int n = 1; n <= shape.nodes(); n++) {
-                nodes.add(new Ring.Node(site + "-" + name + "-" + n, site, nextAddress(site)));
+                nodes.add(new Ring.Node(site + "-" + name + "-" + n, site, nextAddress(site), shape.rackOf(n)));
             }
         }
         return new Ring(name, nodes);

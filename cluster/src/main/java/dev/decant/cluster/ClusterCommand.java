@@ -73,8 +73,12 @@ public final class ClusterCommand {
     }
 
     @Command(description = "Start a process that has died, on whatever its data folder holds.")
-    void start(@Parameters(paramLabel = "NAME") String name, @Mixin Dir dir) {
+    void start(@Parameters(paramLabel = "NAME") String name,
+ @Option(names = "--rebooted", description = "As after a reboot: nothing that was only in memory is left.") boolean rebooted, @Mixin Dir dir) {
         LocalCluster cluster = dir.cluster();
+        if (rebooted) {
+            cluster.loseMemory(name);
+        }
         cluster.start(name);
         if (cluster.process(name).role() == Role.SERVER) {
             cluster.awaitReadyFor(SERVER_START, name);
@@ -82,7 +86,7 @@ public final class ClusterCommand {
     }
 
     @Command(
-            description = "Set an API server's or mover's wall clock off by so much; 0s puts it right.",
+            description = "Set a process's wall clock off by so much; 0s puts it right. Not for Cassandra's nodes.",
             modelTransformer = NegativeValues.class)
     void skew(
             @Parameters(paramLabel = "NAME") String name,

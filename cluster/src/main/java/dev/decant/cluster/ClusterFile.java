@@ -1,5 +1,6 @@
 package dev.decant.cluster;
 
+import dev.decant.cluster.layout.StoreKind;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.client.TrustedCertificates;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ca the path of the certificate that clients should trust, or null without TLS
  * @param rings the ring of each placement
+ * @param store {@code own}, or null on Cassandra
+ * @param cluster the id that {@code decant init} gave it, or null
  * @param linkPid the process that stands for the network between sites, or zero
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -41,6 +44,7 @@ public record ClusterFile(
         String lease,
         String catalogRing,
         Map<String, String> rings,
+@Nullable String store, @Nullable String cluster,
         long linkPid,
         List<ClusterProcess> processes) {
 
@@ -51,7 +55,7 @@ public record ClusterFile(
         List<ClusterProcess> members = new ArrayList<>();
         for (Ring ring : topology.rings()) {
             ring.nodes()
-                    .forEach(node -> members.add(ClusterProcess.storage(ring, node, dataOfNode.apply(node.name()))));
+                    .forEach(node -> members.add(ClusterProcess.storage(ring, node, dataOfNode.apply(node.name()), topology.isOnCassandra())));
         }
         topology.services().forEach(service -> members.add(ClusterProcess.service(service, credentials.secure())));
         return new ClusterFile(
@@ -66,6 +70,7 @@ public record ClusterFile(
                 Durations.format(topology.lease()),
                 topology.catalogRing(),
                 topology.placements(),
+topology.isOnCassandra() ? null : "own", topology.cluster().orElse(null),
                 0,
                 members);
     }
@@ -125,15 +130,23 @@ public record ClusterFile(
         List<ClusterProcess> changed = processes.stream()
                 .map(member -> member.name().equals(name) ? member.withPid(pid) : member)
                 .toList();
-        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, linkPid, changed);
+        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, changed);
+    }
+
+    public StoreKind storeKind() {
+        return store == null ? StoreKind.CASSANDRA : StoreKind.OWN;
+    }
+
+    ClusterFile foundedAs(String id) {
+        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, store, id, linkPid, processes);
     }
 
     ClusterFile withLinkPid(long pid) {
-        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, pid, processes);
+        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, pid, processes);
     }
 
     ClusterFile withDelay(Duration roundTrip) {
         String text = roundTrip.isZero() ? "0ms" : Durations.format(roundTrip);
-        return new ClusterFile(token, ca, placements, sites, text, lease, catalogRing, rings, linkPid, processes);
+        return new ClusterFile(token, ca, placements, sites, text, lease, catalogRing, rings, store, cluster, linkPid, processes);
     }
 }

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One process of a local cluster, as {@code cluster.json} lists it. Only servers have a {@code url}; only storage nodes
- * have a {@code ring}, a {@code dataDir} and {@code cql}.
+ * One process of a local cluster, as {@code cluster.json} lists it. Movers and Cassandra's nodes have no {@code url}. Only
+ * storage nodes have a {@code ring} and a {@code dataDir}, and either a {@code rack} or, on Cassandra, {@code cql}.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterProcess(
@@ -20,6 +20,7 @@ public record ClusterProcess(
         String address,
         @Nullable String url,
         @Nullable String ring,
+        @Nullable String rack,
         @Nullable String dataDir,
         @Nullable String cql) {
 
@@ -32,17 +33,16 @@ public record ClusterProcess(
         MOVER
     }
 
-    static ClusterProcess storage(Ring ring, Ring.Node node, Path data) {
+    static ClusterProcess storage(Ring ring, Ring.Node node, Path data, boolean isCassandra) {
         return new ClusterProcess(
                 node.name(),
                 Role.STORAGE,
                 node.site(),
                 0,
                 node.address(),
-                null,
-                ring.name(),
+isCassandra ? null : "http://" + node.http(), ring.name(), isCassandra ? null : node.rack(),
                 data.toString(),
-                node.cql());
+                isCassandra ? node.cql() : null);
     }
 
     static ClusterProcess service(ServiceProcess service, boolean secure) {
@@ -55,11 +55,10 @@ public record ClusterProcess(
                 service.address(),
                 server ? service.url(secure) : null,
                 null,
-                null,
-                null);
+null, null, null);
     }
 
     ClusterProcess withPid(long newPid) {
-        return new ClusterProcess(name, role, site, newPid, address, url, ring, dataDir, cql);
+        return new ClusterProcess(name, role, site, newPid, address, url, ring, rack, dataDir, cql);
     }
 }

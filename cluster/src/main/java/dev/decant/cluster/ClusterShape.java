@@ -1,5 +1,6 @@
 package dev.decant.cluster;
 
+import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.faults.LoopbackAddresses;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,12 @@ public final class ClusterShape {
             paramLabel = "N",
             description = "Storage nodes in each site of each ring (default: ${DEFAULT-VALUE}).")
     private int nodes = 3;
+
+    @Option(
+            names = "--racks",
+            paramLabel = "N",
+            description = "Nodes take the racks rack1, rack2, ... in turn; needs DECANT_STORE=own (default: ${DEFAULT-VALUE}).")
+    private int racks = 1;
 
     @Option(
             names = "--servers",
@@ -94,6 +101,27 @@ public final class ClusterShape {
     private @Nullable Boolean frugal;
 
     private boolean hints = true;
+    private @Nullable StoreKind store;
+
+    /** In place of the environment's choice. */
+    public ClusterShape store(StoreKind kind) {
+        store = kind;
+        return this;
+    }
+
+    public StoreKind store() {
+        return store != null ? store : StoreKind.ofEnvironment();
+    }
+
+    public ClusterShape racks(int count) {
+        racks = count;
+        return this;
+    }
+
+    /** @param node its number in its site and ring, from 1 */
+    String rackOf(int node) {
+        return "rack" + ((node - 1) % racks + 1);
+    }
 
     public ClusterShape sites(int count) {
         sites = count;
@@ -176,6 +204,9 @@ public final class ClusterShape {
                 "--secure=" + secure,
                 "--cql-only=" + cqlOnly,
                 "--node-heap=" + nodeHeapMiB));
+        if (racks != 1) {
+ arguments.add("--racks=" + racks);
+}
         frugal().ifPresent(chosen -> arguments.add("--frugal=" + chosen));
         return arguments;
     }
@@ -250,6 +281,13 @@ public final class ClusterShape {
     void check() {
         requireWithin("--sites", sites, 1, LoopbackAddresses.MAX_SITES);
         requireWithin("--nodes", nodes, 1, LoopbackAddresses.MAX_PER_SITE);
+        requireWithin("--racks", racks, 1, LoopbackAddresses.MAX_PER_SITE);
+        if (store() == StoreKind.CASSANDRA && racks != 1) {
+            throw new ClusterException("Cassandra's nodes are all on one rack: --racks needs DECANT_STORE=own");
+        }
+        if (store() == StoreKind.OWN && cqlOnly) {
+            throw new ClusterException("--cql-only is for Cassandra, and DECANT_STORE=own speaks no CQL");
+        }
         requireWithin("--servers", servers, 0, LoopbackAddresses.MAX_PER_SITE);
         requireWithin("--movers", movers, 0, LoopbackAddresses.MAX_PER_SITE);
         requireWithin(

@@ -1,5 +1,8 @@
 package dev.decant.cluster;
 
+import java.util.function.Predicate;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.StoreKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cassandra.Schema;
@@ -35,8 +38,8 @@ final class ClusterStarter {
         probe = new ReadinessProbe(ClusterFile.read(folder.clusterFile()).tls());
     }
 
-    /** The very first start. */
-    void found(StoreConfig storage, Consumer<String> progress) {
+    /** The very first start. {@code init} runs once the storage nodes take calls. */
+    void found(Runnable init, Consumer<String> progress) {
         Map<Boolean, List<ClusterProcess>> members = ClusterFile.read(folder.clusterFile()).processes().stream()
                 .collect(Collectors.partitioningBy(member -> member.role() == ClusterProcess.Role.STORAGE));
         List<ClusterProcess> nodes = requireNonNull(members.get(true));
@@ -44,16 +47,28 @@ final class ClusterStarter {
 
         progress.accept("starting " + nodes.size() + " storage nodes");
         launchLink(nodes.get(nodes.size() - 1));
-        startAll(nodes, List.of(NodeFiles.FOUNDING));
-        progress.accept("making the schema");
-        Schema.create(storage);
+        if (ClusterFile.read(folder.clusterFile()).storeKind() == StoreKind.CASSANDRA) {
+            startAll(nodes, List.of(NodeFiles.FOUNDING));
+            progress.accept("making the schema");
+            init.run();
+        } else {
+            nodes.forEach(node -> launch(node.name(), List.of()));
+            awaitAll(nodes, node -> ReadinessProbe.listens(node.address(), Ring.INTERNODE_PORT));
+            progress.accept("making the catalog and the groups");
+            init.run();
+            awaitAll(nodes, this::isReady);
+        }
         progress.accept("starting " + services.size() + " API servers and movers");
         startAll(services, List.of());
     }
 
     private void startAll(List<ClusterProcess> members, List<String> arguments) {
         members.forEach(member -> launch(member.name(), arguments));
-        members.forEach(member -> await(member.name(), () -> isReady(member), this::checkNoneDied));
+        awaitAll(members, this::isReady);
+    }
+
+    private void awaitAll(List<ClusterProcess> members, Predicate<ClusterProcess> done) {
+        members.forEach(member -> await(member.name(), () -> done.test(member), this::checkNoneDied));
     }
 
     private void launchLink(ClusterProcess lastNode) {

@@ -1,5 +1,9 @@
 package dev.decant.cluster;
 
+import dev.decant.server.Config;
+import java.util.Optional;
+import dev.decant.server.OwnStoreConfig;
+import dev.decant.cluster.layout.StoreKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cassandra.StoreConfig;
@@ -48,7 +52,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns when everything is ready. The cluster ends with this JVM, unless {@link #leaveRunning} is called. */
     public static LocalCluster up(Path dir, ClusterShape shape, Consumer<String> progress) {
         shape.check();
-        if (Runtime.version().feature() != CASSANDRAS_JAVA) {
+        if (shape.store() == StoreKind.CASSANDRA && Runtime.version().feature() != CASSANDRAS_JAVA) {
             throw new ClusterException("Cassandra 5.0 needs Java " + CASSANDRAS_JAVA + "; set JAVA_HOME to one");
         }
         ClusterFolder folder = new ClusterFolder(dir);
@@ -57,7 +61,7 @@ public final class LocalCluster implements AutoCloseable {
         cluster.clusterFiles = clusterFiles;
         Runtime.getRuntime().addShutdownHook(cluster.downOnExit);
         try {
-            cluster.startup.found(clusterFiles.storage(), progress);
+            cluster.startup.found(clusterFiles::init, progress);
             // Only now, as gossip and the schema take dozens of round trips.
             cluster.delay(shape.delay());
             return cluster;
@@ -108,6 +112,9 @@ public final class LocalCluster implements AutoCloseable {
             List<ChildProcess> children = children();
             children.forEach(ChildProcess::kill);
             children.forEach(startup::kill);
+            if (!isOnCassandra()) {
+                processes(Role.STORAGE).forEach(node -> Proofs.drop(folder.data(node.name())));
+            }
         }
     }
 
@@ -165,14 +172,22 @@ public final class LocalCluster implements AutoCloseable {
         return startup.isReady(process(name));
     }
 
-    /** How the first server of a site reaches storage. */
+    public boolean isOnCassandra() {
+        return file().storeKind() == StoreKind.CASSANDRA;
+    }
+
+    /** How the first server of a site reaches Cassandra. */
     public StoreConfig storage(String site) {
-        Path config = folder.config(processes(Role.SERVER, site).get(0).name()).resolve(ServiceFiles.CONFIG);
-        try {
-            return Json.MAPPER.treeToValue(Json.MAPPER.readTree(config.toFile()).get("storage"), StoreConfig.class);
-        } catch (IOException e) {
-            throw new ClusterException("cannot read " + config, e);
-        }
+        return requireNonNull(configOf(site).storage(), "this cluster is not on Cassandra");
+    }
+
+    /** How the first server of a site reaches Decant's own store. */
+    public OwnStoreConfig store(String site) {
+        return requireNonNull(configOf(site).store(), "this cluster is on Cassandra");
+    }
+
+    private Config configOf(String site) {
+        return Config.read(folder.config(processes(Role.SERVER, site).get(0).name()).resolve(ServiceFiles.CONFIG));
     }
 
     /** Takes one step of a rotation, which each process follows at its next start. Only for a cluster that this process brought up. */
@@ -190,7 +205,9 @@ public final class LocalCluster implements AutoCloseable {
         LoopbackAddresses addresses =
                 LoopbackAddresses.around(processes().get(0).address());
         try {
-            new LocalClusterFiles(folder, shape, addresses, folder.upgradedJars()).writeProcesses();
+            LocalClusterFiles files = new LocalClusterFiles(folder, shape, addresses, folder.upgradedJars());
+            Optional.ofNullable(file().cluster()).ifPresent(files::foundedAs);
+            files.writeProcesses();
         } catch (IOException e) {
             throw new ClusterException("cannot write the cluster's files", e);
         }
@@ -219,7 +236,7 @@ public final class LocalCluster implements AutoCloseable {
         startup.launch(name, List.of());
     }
 
-    /** Until a storage node has caught up and takes CQL, or a server or mover says that it is ready. */
+    /** Until a storage node has caught up and votes, or a server or mover says that it is ready. */
     public void awaitReady(String name) {
         startup.awaitReady(process(name));
     }
@@ -249,6 +266,20 @@ public final class LocalCluster implements AutoCloseable {
         child(name).signal("CONT");
     }
 
+    /** A dead process loses all that was only in its machine's memory, as in a reboot. */
+    public void loseMemory(String name) {
+        if (isRunning(name)) {
+            throw new ClusterException(name + " is still running");
+        }
+        startup.awaitGone(child(name));
+        if (!isOnCassandra()) {
+            Proofs.drop(folder.data(name));
+            return;
+        }
+        // Without this file, Cassandra's node trusts nothing that it finds in memory.
+        ClusterFolder.delete(folder.run(name).resolve("pulse"));
+    }
+
     /** Deletes all that a dead storage node has on its disk. */
     public void emptyDisk(String name) {
         if (isRunning(name)) {
@@ -257,9 +288,9 @@ public final class LocalCluster implements AutoCloseable {
         ClusterFolder.delete(folder.data(name));
     }
 
-    /** Sets how far a server's or mover's wall clock is from the true time. It lasts through restarts and heals. */
+    /** Sets how far a process's wall clock is from the true time. It lasts through restarts and heals. */
     public void skew(String name, Duration offset) {
-        switches.skew(serverOrMover(name), offset);
+        switches.skew(isOnCassandra() ? serverOrMover(name) : LoopbackAddresses.process(process(name).address()), offset);
     }
 
     /** That server or mover and the storage nodes no longer hear each other. Clients still reach it. */

@@ -1,5 +1,11 @@
 package dev.decant.cluster;
 
+import dev.decant.cluster.faults.FaultInjectedNode;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.cassandra.Schema;
+import dev.decant.server.StoreAdmin;
+import dev.decant.cluster.layout.StoreFiles;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.cluster.faults.FaultHooks;
 import dev.decant.cluster.faults.LoopbackAddresses;
@@ -27,7 +33,7 @@ final class LocalClusterFiles {
     private final ClusterFolder folder;
     private final ClusterShape shape;
     private final HeapSizing sizing;
-    private final Topology topology;
+    private Topology topology;
     private final Path jarFolder;
     private Credentials credentials;
 
@@ -56,7 +62,11 @@ final class LocalClusterFiles {
 
     void writeProcesses() throws IOException {
         List<Path> jars = ClassPaths.frozen(ClassPaths.ofDecant(), jarFolder);
-        writeNodes();
+if (topology.isOnCassandra()) {
+ writeCassandraNodes();
+} else {
+ writeNodes(jars);
+}
         writeLink(jars);
         for (ServiceProcess service : topology.services()) {
             LaunchOptions launch = rigged(service.name(), service.address(), jars);
@@ -66,14 +76,45 @@ final class LocalClusterFiles {
         }
     }
 
-    /** How this process, which makes the schema, reaches the rings. */
-    StoreConfig storage() {
-        ServiceProcess maker = new ServiceProcess(
-                ServiceProcess.Kind.MOVER, "init", topology.sites().get(0), "localhost", 0);
-        return new ServiceFiles(topology, credentials, maker).storage(folder.secrets());
+    /** What {@code decant init} does. The cluster's id then goes into every configuration. */
+    void init() {
+        String site = topology.sites().get(0);
+        ServiceProcess maker = new ServiceProcess(ServiceProcess.Kind.MOVER, "init", site, "localhost", 0);
+        if (topology.isOnCassandra()) {
+            Schema.create(new ServiceFiles(topology, credentials, maker).storage(folder.secrets()));
+            return;
+        }
+        StoreFiles store = new StoreFiles(topology, credentials);
+        Path certificates = folder.secrets().resolve(maker.name());
+        try {
+            store.certify(maker, new ProcessFiles()).writeTo(certificates);
+            try (StoreAdmin admin = new StoreAdmin(store.accessOf(maker, certificates), site, topology.lease())) {
+                String id = admin.found(topology.sites(), store.plan());
+                ClusterFile.update(folder.clusterFile(), file -> file.foundedAs(id));
+                foundedAs(id);
+            }
+            writeProcesses();
+        } catch (IOException | Unavailable | RequestRefused e) {
+            throw new ClusterException("cannot found the cluster, whose logs are in " + folder.root(), e);
+        }
     }
 
-    private void writeNodes() throws IOException {
+    void foundedAs(String id) {
+        topology = topology.foundedAs(id);
+    }
+
+    private void writeNodes(List<Path> jars) throws IOException {
+        for (Ring ring : topology.rings()) {
+            for (Ring.Node node : ring.nodes()) {
+                LaunchOptions launch = rigged(node.name(), node.address(), jars);
+                new StoreFiles(topology, credentials)
+                        .ofNode(ring, node, folder.data(node.name()), sizing.node(), launch, FaultInjectedNode.class.getName())
+                        .writeTo(launch.folder());
+            }
+        }
+    }
+
+    private void writeCassandraNodes() throws IOException {
         List<Path> jars = new ArrayList<>(ClassPaths.ofNode());
         jars.add(ClassPaths.ofCluster());
         List<Path> classPath = ClassPaths.frozen(jars, jarFolder);

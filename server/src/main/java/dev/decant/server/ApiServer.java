@@ -41,7 +41,7 @@ final class ApiServer implements ProcessRole {
 
     ApiServer(SharedComponents components) {
         this.components = components;
-        this.role = new ServerRole(components.ports(), components.settings());
+        this.role = components.store().server(components.settings());
         role.moves().checkPausesWith(components.reports()::requireUpgraded);
         role.batches().checkPausesWith(components.reports()::requireUpgraded);
         Limits limits = components.settings().limits();
@@ -79,13 +79,13 @@ final class ApiServer implements ProcessRole {
                 new PlanRoutes(role.plans()),
                 new BatchRoutes(role.batches(), role.plans()),
                 new BackgroundRoutes(role.background(), role.batches()),
-                new PlacementRoutes(role.plans(), components.keyspaces()),
+                new PlacementRoutes(role.plans(), wanted -> components.store().prepare(wanted, role.sites().remaining())),
                 new RepairRoutes(role.repairs()),
                 new TokenRoutes(components.authorizer().tokens()),
                 new AuditRoutes(components.authorizer().audit()),
-                new StatusRoutes(loop, components.settings(), components.reports(), components.nodes(), role.repairs()),
-                new SiteRoutes(loop, components.settings(), components.reports(), role.repairs(), components.store()),
-                new NodeRoutes(components.settings(), components.nodes()),
+                new StatusRoutes(loop, components.settings(), components.reports(), components.store().nodes(), role.repairs()),
+                new SiteRoutes(loop, components.settings(), components.reports(), role.repairs(), components.store()::requireFenceable),
+                new NodeRoutes(components.settings(), components.store().nodes()),
                 new PageRoutes());
     }
 
@@ -93,7 +93,7 @@ final class ApiServer implements ProcessRole {
     public void start() {
         role.start();
         vouching.start();
-        components.nodes().routine().start();
+        components.store().nodes().routine().start();
     }
 
     @Override
@@ -103,7 +103,7 @@ final class ApiServer implements ProcessRole {
 
     @Override
     public CompletableFuture<?> stop() {
-        components.nodes().routine().stop();
+        components.store().nodes().routine().stop();
         vouching.stop();
         return role.stop();
     }

@@ -1,5 +1,6 @@
 package dev.decant.server;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.decant.cassandra.StoreConfig;
@@ -20,6 +21,7 @@ import java.util.List;
  *     measured). Off, since tokens and documents would be sent in the clear. Turn it on only on a network that is yours
  *     alone, or behind a proxy that ends TLS there. No journal entry; see docs/security.md
  * @param bulk false to copy and sweep through CQL alone
+ * @param storage the rings of Cassandra, or null if {@code store} is given
  */
 public record Config(
         String name,
@@ -33,7 +35,9 @@ public record Config(
         Tls tls,
         Boolean allowPlaintext,
         Boolean bulk,
-        StoreConfig storage) {
+        @Nullable StoreConfig storage,
+        @Nullable OwnStoreConfig store) {
+    static final String ADDRESS = ".+:[0-9]{1,5}";
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,62}";
 
     /** PEM files: the chain, and a PKCS #8 key. */
@@ -51,9 +55,11 @@ public record Config(
         bulk = requireNonNullElse(bulk, true);
         require(name == null || name.matches(NAME), "name must match " + NAME);
         require(site != null && sites != null && sites.contains(site), "give the sites, and as site one of them");
-        require(storage != null && storage.site().equals(site), "give storage, with the same site");
+        require((storage == null) != (store == null), "give either storage or store");
+        require(storage == null || storage.site().equals(site), "give storage, with the same site");
+        require(store == null || bulk, "bulk is only for storage on Cassandra");
         require(lease.compareTo(Duration.ofSeconds(1)) >= 0, "lease must be at least 1s");
-        require(listen.matches(".+:[0-9]{1,5}"), "listen must be HOST:PORT");
+        require(listen.matches(ADDRESS), "listen must be HOST:PORT");
         require(
                 bootstrapTokenSha256 == null || bootstrapTokenSha256.matches("[0-9a-fA-F]{64}"),
                 "bootstrapTokenSha256 must be 64 hex digits: the token's digest, not the token");
@@ -84,7 +90,7 @@ public record Config(
                 tls,
                 allowPlaintext || plaintext,
                 bulk,
-                storage);
+                storage, store);
     }
 
     /** What the file may leave to the flags is checked here, before anything starts. */
@@ -117,7 +123,7 @@ public record Config(
         return listen.substring(0, listen.lastIndexOf(':'));
     }
 
-    private static void require(boolean holds, String otherwise) {
+    static void require(boolean holds, String otherwise) {
         if (!holds) {
             throw new IllegalArgumentException(otherwise);
         }

@@ -28,7 +28,7 @@ final class MoverProcess implements ProcessRole {
     MoverProcess(SharedComponents components) {
         Ports ports = components.ports();
         Limits limits = components.settings().limits();
-        role = new MoverRole(ports, components.settings(), components.store().fence());
+        role = components.store().mover(components.settings());
         RepairMeters.register(role.repairCounts(), components.meters());
         role.keepSettled(() -> List.of(Tokens.PARTITION, FirstToken.PARTITION));
         role.whileUnsettled(components.authorizer().tokens()::resend);
@@ -42,7 +42,7 @@ final class MoverProcess implements ProcessRole {
         // Apart from the reports, which need the catalog: its own nodes may be the ones that are down.
         NodeGauges nodeGauges = new NodeGauges(components.settings().site(), components.meters());
         watchingNodes = new PeriodicTask(
-                ports, () -> SiteReports.EVERY, () -> components.nodes().look().thenAccept(nodeGauges::show));
+                ports, () -> SiteReports.EVERY, () -> components.store().nodes().lookHere().thenAccept(nodeGauges::show));
     }
 
     private CompletableFuture<Void> report() {

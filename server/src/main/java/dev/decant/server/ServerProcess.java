@@ -1,5 +1,6 @@
 package dev.decant.server;
 
+import dev.decant.protocol.port.EventListener;
 import dev.decant.bulk.BulkClient;
 import dev.decant.cassandra.CassandraStore;
 import dev.decant.cassandra.DriverNetwork;
@@ -108,15 +109,15 @@ public final class ServerProcess {
                 NettyLoop loop = new NettyLoop(environment.wall())) {
             SharedComponents components = wire(config, loop, environment);
             ServerProcess daemon =
-                    onLoop(loop, () -> CompletableFuture.completedFuture(new ServerProcess(role, components)));
-            onLoop(loop, () -> daemon.start(loop, tls, signalled));
+                    loop.await(() -> CompletableFuture.completedFuture(new ServerProcess(role, components)));
+            loop.await(() -> daemon.start(loop, tls, signalled));
             LOG.atInfo()
                     .addKeyValue("role", role)
                     .addKeyValue("url", config.url())
                     .log("started");
 
             LOG.atInfo().addKeyValue("signal", signalled.join()).log("stopping");
-            onLoop(loop, daemon::stop);
+            loop.await(daemon::stop);
             LOG.info("stopped");
             return 0;
         }
@@ -124,30 +125,25 @@ public final class ServerProcess {
 
     static SharedComponents wire(Config config, NettyLoop loop, ProcessEnvironment environment) {
         PrometheusMeterRegistry meters = Meters.of(loop);
-        CassandraStore store = CassandraStore.open(
-                config.storage(), config.lease(), loop, new DriverNetwork(loop.netty(), environment.beforeBulkCall()));
-        BulkClient bulk = new BulkClient(
-                loop,
-                placement -> config.bulk() ? store.bulkRing(placement) : Optional.empty(),
-                List.copyOf(config.storage().rings().keySet()),
-                environment.beforeBulkCall());
         UdpWakeupChannel wakeup = new UdpWakeupChannel(loop, resolve(config.advertisedHost()));
-        Ports ports = new Ports(
-                loop, store.metadata(), store.rows(), bulk, bulk.changeLog(), wakeup, new LoggingEventListener(meters));
+        EventListener events = new LoggingEventListener(meters);
+        StoreBinding store = config.store() != null
+                ? new OwnStoreBinding(config.store().open(loop, config.site(), config.lease(), events), wakeup)
+                : new CassandraBinding(config, loop, wakeup, events, environment.beforeBulkCall());
+        Ports ports = store.ports();
         SiteRegistry sites = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
-        PlacementKeyspaces keyspaces = new PlacementKeyspaces(loop, store, sites::remaining);
         Settings settings = new Settings(
                 sites,
                 config.name(),
                 config.lease(),
-                new PlacementRegistry(ports, Limits.STANDARD, keyspaces.configured()),
+                new PlacementRegistry(ports, Limits.STANDARD, store.configuredPlacements()),
                 Limits.STANDARD);
         FirstToken firstToken = new FirstToken(
-                loop, store.metadata(), config.site() + "/" + config.name(), config.bootstrapTokenSha256());
+                loop, ports.metadata(), config.site() + "/" + config.name(), config.bootstrapTokenSha256());
         Tokens tokens = new Tokens(
-                loop, store.metadata(), new SecureRandom(), config.bootstrapTokenSha256(), firstToken::stands);
+                loop, ports.metadata(), new SecureRandom(), config.bootstrapTokenSha256(), firstToken::stands);
         Authorizer authorizer =
-                new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, store.metadata()));
+                new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, ports.metadata()));
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
         return new SharedComponents(
@@ -155,11 +151,9 @@ public final class ServerProcess {
                 settings,
                 ports,
                 store,
-                keyspaces,
                 authorizer,
                 firstToken,
                 reports,
-                new NodeMonitor(ports, bulk, config.storage()),
                 meters);
     }
 
@@ -197,16 +191,6 @@ public final class ServerProcess {
                 .thenCompose(drained -> Async.bestEffort(CompletableFuture.allOf(processRole.stop(), health.stop()))
                         .thenCompose(left -> Async.bestEffort(components.store().close()))
                         .completeOnTimeout(null, GOODBYE_SECONDS, TimeUnit.SECONDS));
-    }
-
-    private static <T> T onLoop(NettyLoop loop, Supplier<CompletableFuture<T>> step) {
-        try {
-            return CompletableFuture.supplyAsync(step, loop)
-                    .thenCompose(running -> running)
-                    .join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 
     private static SslContext loadTls(Config.Tls tls) {

@@ -15,10 +15,8 @@ record SharedComponents(
         Config config,
         Settings settings,
         Ports ports,
-        CassandraStore store,
-        PlacementKeyspaces keyspaces,
+        StoreBinding store,
         Authorizer authorizer,
         FirstToken firstToken,
         SiteReports reports,
-        NodeMonitor nodes,
         PrometheusMeterRegistry meters) {}

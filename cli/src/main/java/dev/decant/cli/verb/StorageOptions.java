@@ -1,5 +1,15 @@
 package dev.decant.cli.verb;
 
+import dev.decant.server.Config;
+import java.time.Duration;
+import dev.decant.server.FoundingPlan;
+import java.util.Optional;
+import dev.decant.server.OwnStoreConfig;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.storage.StorageConfig;
+import dev.decant.server.StoreAdmin;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.cli.terminal.ExitCode;
@@ -19,7 +29,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** For the verbs that talk to Cassandra itself, since they are needed before any server runs. */
+/** For the verbs that talk to the storage nodes themselves, since they are needed before any server runs. */
 final class StorageOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
@@ -28,7 +38,7 @@ final class StorageOptions {
             names = "--config",
             required = true,
             paramLabel = "FILE",
-            description = "The configuration of any server or mover. Only its \"storage\" and \"sites\" are read.")
+            description = "The configuration of any server or mover.")
     private Path file;
 
     /**
@@ -44,9 +54,55 @@ final class StorageOptions {
 
     <T> T ask(Function<StoreConfig, T> question) {
         StoreConfig config = read();
+        return answerOf(() -> question.apply(config));
+    }
+
+    boolean isOnCassandra() {
+        return field("store").isMissingNode() && node().isEmpty();
+    }
+
+    /** The node whose own configuration this is, if it is one's. */
+    Optional<StorageConfig> node() {
+        return field("seeds").isMissingNode() ? Optional.empty() : Optional.of(parse(file, StorageConfig.class));
+    }
+
+    OwnStoreConfig store() {
+        return node().map(it -> new OwnStoreConfig(it.cluster(), Stream.concat(Stream.of(it.address()), it.seeds().stream()).distinct().toList(), it.credentials()))
+                .or(() -> Optional.ofNullable(parse(file, Config.class).store()))
+                .orElseThrow(() -> ExitCode.USAGE.because(file + " has no \"store\". On Cassandra, use the host's control script"));
+    }
+
+    <T> T askStore(Function<StoreAdmin, T> question) {
+        Duration lease = node().map(StorageConfig::lease).orElseGet(() -> parse(file, Config.class).lease());
+        try (StoreAdmin admin = new StoreAdmin(store(), field("site").asText(), lease)) {
+            return answerOf(() -> question.apply(admin));
+        } catch (IllegalArgumentException e) {
+            throw ExitCode.USAGE.because(file + ": " + e.getMessage());
+        }
+    }
+
+    FoundingPlan plan() {
+        Path beside = file.resolveSibling(FoundingPlan.FILE);
+        if (!Files.exists(beside)) {
+            throw ExitCode.USAGE.because(beside + " is missing: give the configuration of a site's first mover or server");
+        }
+        return parse(beside, FoundingPlan.class);
+    }
+
+    private static <T> T parse(Path path, Class<T> type) {
         try {
-            return question.apply(config);
-        } catch (Unavailable | CompletionException | IllegalStateException e) {
+            return Json.read(Files.readAllBytes(path), type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (IllegalArgumentException e) {
+            throw ExitCode.USAGE.because(path + ": " + e.getMessage());
+        }
+    }
+
+    private static <T> T answerOf(Supplier<T> question) {
+        try {
+            return question.get();
+        } catch (Unavailable | RequestRefused | CompletionException | IllegalStateException e) {
             Throwable cause = Async.cause(e);
             throw (cause instanceof Unavailable ? ExitCode.UNREACHABLE : ExitCode.FAILED).because(cause.getMessage());
         }

@@ -1,5 +1,9 @@
 package dev.decant.cluster.deploy;
 
+import java.util.Optional;
+import dev.decant.storage.StorageMain;
+import dev.decant.cluster.layout.StoreFiles;
+import dev.decant.cluster.layout.StoreKind;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.type.TypeReference;
@@ -52,9 +56,13 @@ final class DeploymentWriter {
     private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
 
     DeploymentWriter(TopologyFile file, Path out) throws IOException {
+        this(file, out, storeOf(out));
+    }
+
+    DeploymentWriter(TopologyFile file, Path out, StoreKind store) throws IOException {
         this.file = file;
         this.paths = file.paths();
-        this.topology = file.topology();
+        this.topology = file.topology(store);
         this.out = out.toAbsolutePath().normalize();
         this.everyRing = requireSameRings();
         Path secrets = this.out.resolve("secrets");
@@ -68,6 +76,18 @@ final class DeploymentWriter {
             // The hosts' files show it too, but a render that stops may leave none.
             WholeFile.write(revocation, "");
         }
+    }
+
+    /** A folder stays with the store of its first render, whatever the environment says later. */
+    static StoreKind storeOf(Path out) {
+        Path listed = out.resolve("cluster.json");
+        StoreKind wanted = StoreKind.ofEnvironment();
+        StoreKind kept = Files.exists(listed) ? ClusterFile.read(listed).storeKind() : wanted;
+        if (kept == StoreKind.CASSANDRA && wanted == StoreKind.OWN) {
+            throw new ClusterException(out + " was rendered for Cassandra, and nothing carries its tables over. Unset"
+                    + " DECANT_STORE; or, if it never ran, render into a new folder");
+        }
+        return kept;
     }
 
     /** By an earlier render, or by hand, which may have left the field with another value. */
@@ -138,6 +158,7 @@ final class DeploymentWriter {
         if (Files.exists(out.resolve("cluster.json"))) {
             ClusterFile earlier = ClusterFile.read(out.resolve("cluster.json"));
             requireSameCatalogRing(earlier);
+            requireSameCluster(earlier);
             known.putAll(nodesByRing(earlier));
         }
         for (Ring ring : topology.rings()) {
@@ -151,6 +172,12 @@ final class DeploymentWriter {
             }
         }
         return known;
+    }
+
+    private void requireSameCluster(ClusterFile earlier) {
+        if (earlier.cluster() != null && !topology.cluster().equals(Optional.of(earlier.cluster()))) {
+            throw new ClusterException("%s was rendered with cluster: \"%s\". Keep that in the topology".formatted(out, earlier.cluster()));
+        }
     }
 
     private void requireSameCatalogRing(ClusterFile earlier) {
@@ -170,6 +197,17 @@ final class DeploymentWriter {
     }
 
     private void writeNode(Ring ring, Ring.Node node) throws IOException {
+        if (topology.isOnCassandra()) {
+            writeCassandraNode(ring, node);
+            return;
+        }
+        LaunchOptions launch = launch(node.name(), List.of(Path.of(paths.release(), "lib", "*")));
+        ProcessFiles files = new StoreFiles(topology, credentials)
+                .ofNode(ring, node, Path.of(paths.data(), node.name()), file.sizeOf(ring), launch, StorageMain.class.getName());
+        place(files, node.address(), node.name(), "storage", Ring.HTTP_PORT);
+    }
+
+    private void writeCassandraNode(Ring ring, Ring.Node node) throws IOException {
         Path jars = Path.of(paths.release(), "lib", "node");
         LaunchOptions launch = launch(node.name(), List.of(jars.resolve("*")));
         Path data = Path.of(paths.data(), node.name());
@@ -206,6 +244,7 @@ final class DeploymentWriter {
     private void writeControl(String host) throws IOException {
         String script = new Template("control.sh")
                 .with("host", host)
+.with("store", topology.isOnCassandra() ? "cassandra" : "own").with("release", paths.release())
                 .with("processes", String.join("\n", processesByHost.get(host)))
                 .with("config", paths.config())
                 .with("state", paths.state())

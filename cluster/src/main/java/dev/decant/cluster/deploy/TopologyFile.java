@@ -1,5 +1,9 @@
 package dev.decant.cluster.deploy;
 
+import java.util.HashMap;
+import java.util.Optional;
+import dev.decant.server.OwnStoreConfig;
+import dev.decant.cluster.layout.StoreKind;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -37,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  *     network that is yours alone. Journal 0022 has what it turns off
  * @param firstToken whether processes admit the first operator's token; null for as they were last rendered
  * @param sizes by the name of a ring, or {@code server} or {@code mover}
+ * @param cluster the id that {@code decant init} printed, or null before that
  * @param retired those of the sites that are given up
  */
 record TopologyFile(
@@ -49,7 +54,7 @@ record TopologyFile(
         String catalogRing,
         Map<String, JvmSize> sizes,
         Map<String, Site> sites,
-        List<String> retired) {
+        List<String> retired, @Nullable String cluster) {
 
     private static final String NAME = "[a-z][a-z0-9-]{0,23}";
     private static final String COLD_NAME = "(cold|archiv).*";
@@ -94,9 +99,18 @@ record TopologyFile(
         }
     }
 
-    record Site(Map<String, List<String>> rings, HostGroup servers, HostGroup movers) {
+    /** @param racks the storage hosts of each rack, or none */
+    record Site(Map<String, List<String>> rings, Map<String, List<String>> racks, HostGroup servers, HostGroup movers) {
         Site {
+ racks = requireNonNullElse(racks, Map.of());
             require(rings != null && servers != null && movers != null, "a site needs rings, servers and movers");
+        }
+
+        Map<String, String> rackByHost() {
+            Map<String, String> byHost = new HashMap<>();
+            racks.forEach((rack, hosts) -> HostRanges.expand(requireNonNullElse(hosts, List.of()))
+                    .forEach(host -> require(byHost.put(host, rack) == null, host + " is listed twice under racks")));
+            return byHost;
         }
     }
 
@@ -116,6 +130,7 @@ record TopologyFile(
                 placements != null && !placements.isEmpty() && !placements.containsValue(null),
                 "give placements, each with its ring");
         require(sites != null && !sites.isEmpty(), "give sites");
+        require(cluster == null || cluster.matches(OwnStoreConfig.CLUSTER_ID), "cluster must be the 16 digits that decant init printed");
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
         paths = requireNonNullElse(paths, new Paths(null, null, null, null, null));
         sizes = requireNonNullElse(sizes, Map.of());
@@ -155,7 +170,7 @@ record TopologyFile(
                 .forEach(key -> require(
                         rings.contains(key) != (key.equals("server") || key.equals("mover")),
                         "sizes has " + key + ", which is not one of " + rings + ", server and mover"));
-        Topology topology = topology();
+        Topology topology = topology(StoreKind.OWN);
         requireDistinct(
                 topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address));
         requireDistinct(topology.services().stream().map(service -> service.address() + ":" + service.port()));
@@ -166,7 +181,10 @@ record TopologyFile(
         places.forEach(place -> require(seen.add(place), place + " is listed twice"));
     }
 
-    Topology topology() {
+    Topology topology(StoreKind store) {
+        if (store == StoreKind.CASSANDRA && (cluster != null || sites.values().stream().anyMatch(it -> !it.racks().isEmpty()))) {
+            throw new ClusterException("a topology's cluster and racks need DECANT_STORE=own");
+        }
         List<ServiceProcess> services = new ArrayList<>();
         sites.forEach((site, parts) -> {
             if (!retired.contains(site)) {
@@ -182,7 +200,7 @@ record TopologyFile(
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
         return new Topology(
-                name, List.copyOf(sites.keySet()), retired, rings, ringOf, cold, catalogRing, services, lease, true);
+                name, List.copyOf(sites.keySet()), retired, rings, ringOf, cold, catalogRing, services, lease, true, store, Optional.ofNullable(cluster));
     }
 
     private List<String> ringNames() {
@@ -201,8 +219,10 @@ record TopologyFile(
             require(
                     plaintext || hosts.stream().allMatch(IPAddress::isValidIPv4),
                     "with TLS, list ring " + ring + " by IP address");
+            Map<String, String> racks = parts.rackByHost();
             for (int n = 0; n < hosts.size(); n++) {
-                nodes.add(new Ring.Node(site + "-" + ring + "-" + (n + 1), site, hosts.get(n)));
+                require(racks.isEmpty() || racks.containsKey(hosts.get(n)), hosts.get(n) + " is on none of the racks of " + site);
+                nodes.add(new Ring.Node(site + "-" + ring + "-" + (n + 1), site, hosts.get(n), racks.getOrDefault(hosts.get(n), "")));
             }
         });
         return new Ring(ring, nodes);

@@ -27,10 +27,11 @@ public final class ConnectionInterceptor extends ChannelInitializerExtension {
         @Override
         public void connect(ChannelHandlerContext ctx, SocketAddress to, SocketAddress from, ChannelPromise promise) {
             InetSocketAddress peer = (InetSocketAddress) to;
-            if (peer.getPort() != Ring.INTERNODE_PORT) {
+            if (FaultHooks.allowsIsolation()) {
                 ctx.pipeline().addFirst(new IsolationHandler(() -> switches.isIsolated(process)));
-                ctx.connect(peer, from, promise);
-            } else if (LoopbackAddresses.site(peer.getAddress()) != LoopbackAddresses.site(self.getAddress())) {
+            }
+            if (peer.getPort() == Ring.INTERNODE_PORT
+                    && LoopbackAddresses.site(peer.getAddress()) != LoopbackAddresses.site(self.getAddress())) {
                 // The link tells the source site from the address that we bind.
                 ctx.connect(new InetSocketAddress(peer.getAddress(), WanProxy.PORT), self, promise);
             } else {

@@ -1,5 +1,9 @@
 package dev.decant.cluster.faults;
 
+import java.time.Clock;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -7,6 +11,7 @@ import java.util.List;
 /** How a process of the local cluster learns who it is and where the switchboard is. */
 public final class FaultHooks {
     private static final String ADDRESS = "decant.rig.address";
+    private static final String ISOLABLE = "decant.rig.isolable";
     private static final String SWITCHES = "decant.rig.switchboard";
 
     private FaultHooks() {}
@@ -26,6 +31,22 @@ public final class FaultHooks {
 
     static int process() {
         return LoopbackAddresses.process(System.getProperty(ADDRESS));
+    }
+
+    static Clock wall() {
+        FaultSwitches switches = switches();
+        int process = process();
+        InstantSource skewed = () -> Instant.now().plusNanos(switches.skewNanos(process));
+        return skewed.withZone(ZoneOffset.UTC);
+    }
+
+    /** Only a server or a mover can be isolated. */
+    static void allowIsolation() {
+        System.setProperty(ISOLABLE, "true");
+    }
+
+    static boolean allowsIsolation() {
+        return Boolean.getBoolean(ISOLABLE);
     }
 
     static FaultSwitches switches() {

@@ -13,7 +13,7 @@ import java.util.Locale;
 
 /**
  * The real API server or mover, with a wall clock and a way to storage that obey the switchboard: {@code
- * FaultInjectedService server|mover --config FILE}. {@link ConnectionInterceptor} silences its CQL connections; bulk
+ * FaultInjectedService server|mover --config FILE}. {@link ConnectionInterceptor} silences its connections; bulk
  * calls do not go through Netty.
  */
 public final class FaultInjectedService {
@@ -22,8 +22,7 @@ public final class FaultInjectedService {
     public static void main(String[] args) {
         FaultSwitches switches = FaultHooks.switches();
         int process = FaultHooks.process();
-        InstantSource skewed = () -> Instant.now().plusNanos(switches.skewNanos(process));
-        Clock wall = skewed.withZone(ZoneOffset.UTC);
+        FaultHooks.allowIsolation();
         Runnable failIfIsolated = () -> {
             if (switches.isIsolated(process)) {
                 throw new Unavailable("isolated from storage");
@@ -32,7 +31,7 @@ public final class FaultInjectedService {
         ServerProcess.Role role = ServerProcess.Role.valueOf(args[0].toUpperCase(Locale.ROOT));
         try {
             System.exit(ServerProcess.run(
-                    role, Config.read(Path.of(args[2])), new ProcessEnvironment(wall, failIfIsolated)));
+                    role, Config.read(Path.of(args[2])), new ProcessEnvironment(FaultHooks.wall(), failIfIsolated)));
         } catch (RuntimeException failure) {
             failure.printStackTrace();
             System.exit(1);

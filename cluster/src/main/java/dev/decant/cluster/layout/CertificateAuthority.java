@@ -102,6 +102,11 @@ public final class CertificateAuthority {
         certify(files, node.name(), node.address(), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
     }
 
+    /** On Decant's own store a server or a mover calls every node itself. */
+    void certifyCaller(ProcessFiles files, ServiceProcess service) throws IOException {
+        certify(files, service.name(), service.address(), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
+    }
+
     void certifyService(ProcessFiles files, ServiceProcess service) throws IOException {
         certify(files, service.name(), service.address(), KeyPurposeId.id_kp_serverAuth);
     }

@@ -25,8 +25,17 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
     }
 
     public List<String> options() {
+        return options(frugal ? heapMiB / 2 : heapMiB);
+    }
+
+    /** For a process whose memory is mostly outside its heap. */
+    List<String> optionsWithSmallStart() {
+        return options(32);
+    }
+
+    private List<String> options(int firstHeapMiB) {
         List<String> options = new ArrayList<>(frugal ? FRUGAL : LOW_PAUSE);
-        options.add("-Xms" + (frugal ? heapMiB / 2 : heapMiB) + "m");
+        options.add("-Xms" + firstHeapMiB + "m");
         options.add("-Xmx" + heapMiB + "m");
         if (cores > 0) {
             options.add("-XX:ActiveProcessorCount=" + cores);

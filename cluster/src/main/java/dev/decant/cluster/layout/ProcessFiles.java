@@ -1,5 +1,6 @@
 package dev.decant.cluster.layout;
 
+import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,10 @@ public final class ProcessFiles {
     public ProcessFiles add(String name, String text) {
         files.put(name, text);
         return this;
+    }
+
+    public ProcessFiles addJson(String name, Object value) throws IOException {
+        return add(name, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
     }
 
     /** Everything that follows {@code java} on the command line. */

@@ -3,15 +3,25 @@ package dev.decant.cluster.layout;
 import dev.decant.bulk.RingTokens;
 import java.util.List;
 
-/** One Cassandra ring, spanning all sites. */
+/** A named pool of storage nodes, spanning all sites. */
 public record Ring(String name, List<Node> nodes) {
     public static final int INTERNODE_PORT = 7000;
+    public static final int HTTP_PORT = 7080;
     public static final int CQL_PORT = 9042;
     public static final int BULK_PORT = 9043;
 
     private static final int SEEDS_PER_SITE = 2;
 
-    public record Node(String name, String site, String address) {
+    /** @param rack empty if none is given */
+    public record Node(String name, String site, String address, String rack) {
+        String calls() {
+            return address + ":" + INTERNODE_PORT;
+        }
+
+        public String http() {
+            return address + ":" + HTTP_PORT;
+        }
+
         public String cql() {
             return address + ":" + CQL_PORT;
         }

@@ -1,5 +1,7 @@
 package dev.decant.cluster.layout;
 
+import dev.decant.server.FoundingPlan;
+import java.util.Optional;
 import dev.decant.cassandra.PlacementConfig;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.StoreConfig;
@@ -27,15 +29,28 @@ public record ServiceFiles(
     /** @param main takes {@code server|mover --config FILE} */
     public ProcessFiles render(JvmSize jvm, LaunchOptions launch, String main) throws IOException {
         ProcessFiles files = new ProcessFiles();
-        if (credentials.secure()) {
+        if (!topology.isOnCassandra()) {
+            StoreFiles store = new StoreFiles(topology, credentials);
+            store.certify(service, files);
+            if (isFirstOfItsKindInSite()) {
+                files.addJson(FoundingPlan.FILE, store.plan());
+            }
+        } else if (credentials.secure()) {
             credentials.authority().orElseThrow().certifyService(files, service);
         }
-        String config = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(config(launch.folder()));
         List<String> arguments = List.of(
                 service.kind().toString(),
                 "--config",
                 launch.folder().resolve(CONFIG).toString());
-        return files.add(CONFIG, config + "\n").command(jvm.options(), launch, main, arguments);
+        return files.addJson(CONFIG, config(launch.folder())).command(jvm.options(), launch, main, arguments);
+    }
+
+    /** The plan lists every node, which is too much to give to each of hundreds of servers. */
+    private boolean isFirstOfItsKindInSite() {
+        return topology.services().stream()
+                .filter(it -> it.kind() == service.kind() && it.site().equals(service.site()))
+                .findFirst()
+                .equals(Optional.of(service));
     }
 
     private Map<String, Object> config(Path folder) {
@@ -53,8 +68,12 @@ public record ServiceFiles(
             config.put("tls", Map.of("certificate", identity, "key", identity));
         }
         config.put("allowPlaintext", !credentials.secure());
-        config.put("bulk", topology.bulk());
-        config.put("storage", storage(folder));
+        if (topology.isOnCassandra()) {
+            config.put("bulk", topology.bulk());
+            config.put("storage", storage(folder));
+        } else {
+            config.put("store", new StoreFiles(topology, credentials).accessOf(service, folder));
+        }
         return config;
     }
 

@@ -1,5 +1,6 @@
 package dev.decant.cluster.layout;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Set;
  * @param placements the ring of each placement
  * @param coldPlacements those that trade the speed of reads for disk space
  * @param bulk false to copy and sweep through CQL alone
+ * @param cluster the id that {@code decant init} gave it, once that is known
  */
 public record Topology(
         String name,
@@ -24,7 +26,15 @@ public record Topology(
         String catalogRing,
         List<ServiceProcess> services,
         Duration lease,
-        boolean bulk) {
+        boolean bulk, StoreKind store, Optional<String> cluster) {
+    public Topology foundedAs(String id) {
+        return new Topology(name, sites, retired, rings, placements, coldPlacements, catalogRing, services, lease, bulk, store, Optional.of(id));
+    }
+
+    public boolean isOnCassandra() {
+        return store == StoreKind.CASSANDRA;
+    }
+
 
     public List<String> remainingSites() {
         return sites.stream().filter(site -> !retired.contains(site)).toList();

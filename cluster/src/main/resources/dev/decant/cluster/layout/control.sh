@@ -5,7 +5,7 @@
 #
 # status fails unless each process listens; wait waits up to 10 minutes for that.
 # go-on has a storage node that is catching up do without the other sites' nodes that are down: read the runbook first.
-# --founding is for a ring's very first start and no other: it tells a node that its empty disk lacks nothing.
+# --founding is for a Cassandra ring's very first start and no other: it tells a node that its empty disk lacks nothing.
 set -euo pipefail
 
 processes='${processes}'
@@ -24,13 +24,15 @@ among() {
 }
 started_here() { among "/proc/$(pid)/cmdline"; }
 running() { started_here || among /proc/[0-9]*/cmdline; }
-listening() { (exec 3<>"/dev/tcp/${host}/$port") 2>/dev/null; }
+is_own_node() { [ "$role ${store}" = 'storage own' ]; }
+says_ready() { printf 'GET /readyz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n' >&3 && read -r -t 5 _ code _ <&3 && [ "$code" = 200 ]; }
+listening() { (exec 3<>"/dev/tcp/${host}/$port" && { ! is_own_node || says_ready; }) 2>/dev/null; }
 
 start() {
   running && return
   mkdir -p "${state}" "${logs}"
   local flag=
-  [ "$role" = storage ] && flag=$founding
+  [ "$role" = storage ] && ! is_own_node && flag=$founding
   set -m
   MALLOC_ARENA_MAX=4 nohup "${JAVA_HOME:+$JAVA_HOME/bin/}java" "@${config}/$name/java.args" $flag \
     </dev/null >>"${logs}/$name.log" 2>&1 &
@@ -61,7 +63,14 @@ await_port() {
 
 go_on() {
   [ "$role" = storage ] || return 0
-  if running && ! listening; then touch "${state}/$name/go-on"; echo "$name goes on"; else report; fi
+  if ! running || listening; then
+    report
+  elif is_own_node; then
+    "${release}/bin/decant" node go-on --config "${config}/$name/node.json" </dev/null || failed=1
+  else
+    touch "${state}/$name/go-on"
+    echo "$name goes on"
+  fi
 }
 
 failed=0

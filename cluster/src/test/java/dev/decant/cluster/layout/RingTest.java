@@ -18,7 +18,7 @@ class RingTest {
         List<Ring.Node> nodes = new ArrayList<>();
         for (int site = 0; site < nodesBySite.size(); site++) {
             for (int n = 0; n < nodesBySite.get(site); n++) {
-                nodes.add(new Ring.Node(site + "-" + n, "site" + site, "host"));
+                nodes.add(new Ring.Node(site + "-" + n, "site" + site, "host", ""));
             }
         }
         Ring ring = new Ring("hot", nodes);

@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import java.util.function.Function;
 import static dev.decant.cassandra.PlacementConfig.NAME;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Listing placements, and adding and removing them while the cluster runs. */
-public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) implements RouteGroup {
+public record PlacementRoutes(PlanCommands plans, Function<Placement, CompletableFuture<Placement>> prepare) implements RouteGroup {
 
     record Wanted(String ring, Profile profile) {
         Wanted {
@@ -78,7 +79,7 @@ public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) 
         });
     }
 
-    /** The keyspace comes first, as any process may use the placement once it has heard of it. */
+    /** Its groups or its keyspace come first, as any process may use the placement once it has heard of it. */
     private CompletableFuture<Reply> add(ApiCall call) {
         if (!call.path("name").matches(NAME)) {
             throw Problem.invalid("invalid-placement", "a placement's name must match " + NAME);
@@ -91,8 +92,8 @@ public record PlacementRoutes(PlanCommands plans, PlacementKeyspaces keyspaces) 
         PlacementRegistry placements = plans.placements();
         return placements
                 .requireCompatible(wanted)
-                .thenCompose(compatible -> keyspaces.create(wanted))
-                .thenCompose(created -> placements.add(wanted))
+                .thenCompose(compatible -> prepare.apply(wanted))
+                .thenCompose(placements::add)
                 .thenCompose(added -> accepted(wanted));
     }
 

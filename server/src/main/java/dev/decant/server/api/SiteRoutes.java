@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import java.util.function.Function;
 import dev.decant.cassandra.CassandraStore;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.repair.RepairRequests;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Listing the sites, and retiring some for good. */
 public record SiteRoutes(
-        ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs, CassandraStore store)
+        ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs, Function<List<String>, CompletableFuture<Void>> requireFenceable)
         implements RouteGroup {
 
     record WantedRetirement(List<String> sites) {
@@ -57,7 +58,7 @@ public record SiteRoutes(
                 .filter(it -> !settings.siteRegistry().facts().leaving().contains(it))
                 .toList();
         settings.siteRegistry().requireRetirable(leaving);
-        return store.requireFenceable(leaving)
+        return requireFenceable.apply(leaving)
                 .thenCompose(fenceable -> reports.silentAmong(remaining))
                 .thenCompose(silent -> {
                     if (!silent.isEmpty()) {

@@ -21,9 +21,11 @@ public record RingHealth(String name, int nodes, List<String> down, List<String>
                         .count())
                 .min()
                 .orElse(0);
-        return new RingHealth(
-                name, nodes.size(), named(nodes, NodeStatus.DOWN), named(nodes, NodeStatus.CATCHING_UP), (int)
-                        Math.max(0, fewestUp - replicas / 2));
+        return of(name, nodes, (int) Math.max(0, fewestUp - replicas / 2));
+    }
+
+    static RingHealth of(String name, List<NodeStatus> nodes, int failuresToOutage) {
+        return new RingHealth(name, nodes.size(), named(nodes, NodeStatus.DOWN), named(nodes, NodeStatus.CATCHING_UP), failuresToOutage);
     }
 
     private static List<String> named(List<NodeStatus> nodes, String state) {

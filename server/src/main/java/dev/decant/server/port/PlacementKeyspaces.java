@@ -20,16 +20,13 @@ import java.util.function.Supplier;
 public final class PlacementKeyspaces {
     private final ProtocolLoop loop;
     private final CassandraStore store;
-    private final Supplier<List<String>> sites;
 
     /** Making a schema blocks. The queue is bounded by the room for operators' requests. */
     private final Executor schemas = Executors.newSingleThreadExecutor(new DefaultThreadFactory("schema", true));
 
-    /** @param sites those that are not retired */
-    public PlacementKeyspaces(ProtocolLoop loop, CassandraStore store, Supplier<List<String>> sites) {
+    public PlacementKeyspaces(ProtocolLoop loop, CassandraStore store) {
         this.loop = loop;
         this.store = store;
-        this.sites = sites;
     }
 
     public List<Placement> configured() {
@@ -41,9 +38,8 @@ public final class PlacementKeyspaces {
     }
 
     /** Refuses a ring that the configuration does not name. */
-    public CompletableFuture<Void> create(Placement placement) {
+    public CompletableFuture<Void> create(Placement placement, List<String> remaining) {
         StoreConfig config = with(placement);
-        List<String> remaining = sites.get();
         return CompletableFuture.runAsync(() -> Schema.create(config, placement.ring(), remaining), schemas)
                 .handleAsync(
                         (created, failure) -> {

@@ -1,5 +1,8 @@
 package dev.decant.wire.process;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import dev.decant.protocol.port.ProtocolLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.nio.NioEventLoopGroup;
@@ -29,6 +32,15 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
     /** For those who bring sockets. */
     public EventLoop netty() {
         return thread;
+    }
+
+    /** Runs a step on the loop, and waits for its end. Only another thread may ask. */
+    public <T> T await(Supplier<CompletableFuture<T>> step) {
+        try {
+            return CompletableFuture.supplyAsync(step, this).thenCompose(running -> running).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     @Override

@@ -1,0 +1,93 @@
+package dev.decant.server;
+
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Call;
+import java.time.Clock;
+import dev.decant.operations.role.ClusterFounder;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.function.Function;
+import dev.decant.store.format.Holder;
+import java.util.List;
+import dev.decant.wire.process.NettyLoop;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.NodeRef;
+import dev.decant.mover.config.Placement;
+import dev.decant.store.catalog.StoreClient;
+import java.util.stream.Stream;
+/** What an operator asks of the nodes themselves, since it is needed while no server runs. Each method blocks. */
+public final class StoreAdmin implements AutoCloseable {
+    private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(60);
+
+    /** @param waitingFor why it is not ready or did not answer, or empty */
+    public record NodeState(NodeRef node, boolean answered, String waitingFor) {}
+
+    private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
+    private final StoreClient store;
+
+    public StoreAdmin(OwnStoreConfig config, String site, Duration lease) {
+        this.store = config.open(loop, site, lease, (event, subject, detail) -> {});
+    }
+
+    /** Gives the cluster's id. It adds only what is missing. */
+    public String found(List<String> sites, FoundingPlan plan) {
+        List<Placement> placements = plan.placements().stream().map(FoundingPlan.Planned::placement).toList();
+        return idOf(loop.await(() -> new ClusterFounder(store).found(sites, plan.nodes(), plan.catalogRing(), placements)));
+    }
+
+    public String cluster() {
+        return idOf(loop.await(store.charters()::get));
+    }
+
+    /** This site's nodes. */
+    public List<NodeState> nodes() {
+        return loop.await(() -> store.directory()
+                .nodes()
+                .thenCompose(all -> ask(all.stream(), NodeCalls.REPORT, NodeCalls.Report::waitingFor)));
+    }
+
+    /** See {@link NodeCalls#GO_ON}. */
+    public List<NodeState> goOn(NodeRef node) {
+        return loop.await(() -> store.charters().get().thenCompose(charter -> tellToGoOn(Stream.of(node))));
+    }
+
+    /** Tells this site's nodes. The catalog's come first, as only the catalog knows the others. */
+    public List<NodeState> goOn() {
+        loop.await(() -> store.charters()
+                .get()
+                .thenCompose(charter -> tellToGoOn(charter.catalogs().stream()
+                        .flatMap(it -> it.holders().stream())
+                        .map(Holder::node))));
+        long began = loop.nanos();
+        return loop.await(() -> nodesOnceKnown(began).thenCompose(all -> tellToGoOn(all.stream())));
+    }
+
+    private CompletableFuture<List<NodeRef>> nodesOnceKnown(long began) {
+        return store.directory()
+                .nodes()
+                .exceptionallyCompose(failure -> loop.nanos() - began > CATALOG_PATIENCE.toNanos()
+                        ? CompletableFuture.failedFuture(failure)
+                        : Async.sleep(loop, store.limits().retryAfter()).thenCompose(rested -> nodesOnceKnown(began)));
+    }
+
+    private CompletableFuture<List<NodeState>> tellToGoOn(Stream<NodeRef> nodes) {
+        return ask(nodes, NodeCalls.GO_ON, nothing -> "");
+    }
+
+    private <A extends Record> CompletableFuture<List<NodeState>> ask(
+            Stream<NodeRef> nodes, Call<Call.Nothing, A> call, Function<A, String> waitingFor) {
+        return Async.map(
+                nodes.filter(it -> it.site().equals(store.access().site())).distinct().toList(),
+                node -> store.quorums()
+                        .peers()
+                        .call(node, call, Call.NOTHING, store.limits().callTimeout())
+                        .handle((answer, failure) -> failure == null
+                                ? new NodeState(node, true, waitingFor.apply(answer))
+                                : new NodeState(node, false, String.valueOf(Async.cause(failure).getMessage()))));
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

@@ -1,0 +1,156 @@
+package dev.decant.server.monitoring;
+
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Call;
+import java.util.concurrent.CompletableFuture;
+import dev.decant.store.catalog.Directory;
+import java.time.Duration;
+import dev.decant.store.format.Group;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.decant.store.format.Holder;
+import java.util.List;
+import java.util.Map;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.NodeRef;
+import dev.decant.bulk.NodeStatus;
+import org.jspecify.annotations.Nullable;
+import dev.decant.protocol.support.PeriodicTask;
+import java.util.function.Predicate;
+import dev.decant.protocol.port.ProtocolLoop;
+import java.util.Set;
+import dev.decant.store.catalog.StoreClient;
+import java.util.TreeMap;
+/** Asks each node of Decant's own store for its report. It calls other sites only when an operator looks. */
+public final class ReportMonitor implements NodeMonitor {
+    /** A look waits this long for a node, and far less for one that was silent last time. A later answer still counts next time. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration PATIENCE_IF_SILENT = Duration.ofMillis(300);
+    private static final int READS_AT_ONCE = 16;
+
+    private final StoreClient store;
+    private final ProtocolLoop loop;
+    private final PeriodicTask refreshing;
+    private final Map<String, NodeRef> nodes = new TreeMap<>();
+    private final Map<Long, Group> groups = new HashMap<>();
+    private final Set<String> silent = new HashSet<>();
+    private CompletableFuture<Void> learning = Async.done();
+    private boolean hasLearnt;
+    private @Nullable CompletableFuture<List<RingView>> latest;
+    private long askedAt;
+
+    public ReportMonitor(StoreClient store) {
+        this.store = store;
+        this.loop = store.loop();
+        this.refreshing = new PeriodicTask(loop, store.events(), () -> hasLearnt ? REFRESH : REUSE, this::learn);
+    }
+
+    @Override
+    public PeriodicTask routine() {
+        return refreshing;
+    }
+
+    @Override
+    public CompletableFuture<List<RingView>> look() {
+        if (latest == null || (latest.isDone() && loop.nanos() - askedAt > REUSE.toNanos())) {
+            askedAt = loop.nanos();
+            latest = lookAt(site -> store.charters().known().stream().noneMatch(it -> it.isFenced(site, store.access().site())));
+        }
+        return latest;
+    }
+
+    @Override
+    public CompletableFuture<List<RingView>> lookHere() {
+        return lookAt(store.access().site()::equals);
+    }
+
+    private CompletableFuture<List<RingView>> lookAt(Predicate<String> sites) {
+        Map<String, NodeCalls.Report> reports = new HashMap<>();
+        return atMost(PATIENCE, learn()).thenCompose(learnt -> {
+            List<NodeRef> asked = nodes.values().stream().filter(it -> sites.test(it.site())).toList();
+            return Async.map(asked, node -> ask(node, reports))
+                    .thenApply(waited -> asked.stream()
+                            .map(NodeRef::ring)
+                            .distinct()
+                            .sorted()
+                            .map(ring -> view(ring, asked, Map.copyOf(reports)))
+                            .toList());
+        });
+    }
+
+    /** The charter names the catalog's nodes, so they show even if the catalog has never answered. */
+    private CompletableFuture<Void> learn() {
+        if (learning.isDone()) {
+            Directory directory = store.directory();
+            learning = Async.bestEffort(store.charters()
+                    .get()
+                    .thenAccept(charter -> charter.catalogs().forEach(this::note))
+                    .thenCompose(noted -> directory.nodes())
+                    .thenAccept(all -> all.forEach(it -> nodes.put(it.name(), it)))
+                    .thenCompose(noted -> directory.groupIds())
+                    .thenCompose(ids -> Async.forEach(ids, READS_AT_ONCE, id -> directory.group(id).thenAccept(this::note)))
+                    .thenRun(() -> hasLearnt = true));
+        }
+        return learning;
+    }
+
+    private void note(Group group) {
+        groups.put(group.id(), group);
+        group.holders().forEach(it -> nodes.putIfAbsent(it.node().name(), it.node()));
+    }
+
+    private CompletableFuture<Object> ask(NodeRef node, Map<String, NodeCalls.Report> reports) {
+        Duration patience = silent.add(node.name()) ? PATIENCE : PATIENCE_IF_SILENT;
+        return atMost(
+                patience,
+                store.quorums()
+                        .peers()
+                        .call(node, NodeCalls.REPORT, Call.NOTHING, store.limits().callTimeout())
+                        .thenAccept(report -> {
+                            silent.remove(node.name());
+                            reports.put(node.name(), report);
+                        }));
+    }
+
+    private CompletableFuture<Object> atMost(Duration patience, CompletableFuture<?> step) {
+        return CompletableFuture.anyOf(Async.bestEffort(step), Async.sleep(loop, patience));
+    }
+
+    private RingView view(String ring, List<NodeRef> asked, Map<String, NodeCalls.Report> reports) {
+        List<Group> known = List.copyOf(groups.values());
+        return new RingView(
+                ring,
+                asked.stream().filter(it -> it.ring().equals(ring)).map(it -> status(it, reports.get(it.name()))).toList(),
+                false,
+                site -> failuresToOutage(known, ring, site, reports));
+    }
+
+    private static NodeStatus status(NodeRef node, NodeCalls.@Nullable Report report) {
+        return report == null
+                ? NodeStatus.down(node.name(), node.site())
+                : new NodeStatus(
+                        node.name(),
+                        node.site(),
+                        report.isReady() ? NodeStatus.UP : NodeStatus.CATCHING_UP,
+                        new NodeStatus.Figures(report.usedBytes(), report.freeBytes(), -1, -1, -1, -1));
+    }
+
+    /** By the ring's weakest group. A ring that has none yet counts as whole. */
+    static int failuresToOutage(List<Group> groups, String ring, String site, Map<String, NodeCalls.Report> reports) {
+        long fewest = Group.FULL_SEATS - 1;
+        for (Group group : groups) {
+            List<Holder> holders = group.candidatesIn(site);
+            if (holders.stream().anyMatch(it -> it.node().ring().equals(ring))) {
+                long voters = holders.stream().filter(it -> votes(it, reports.get(it.node().name()))).count();
+                fewest = Math.min(fewest, voters - group.quorum() + 1);
+            }
+        }
+        return (int) Math.max(0, fewest);
+    }
+
+    private static boolean votes(Holder holder, NodeCalls.@Nullable Report report) {
+        return report != null
+                && report.replicas().stream().anyMatch(it -> it.id().equals(holder.id()) && it.waitingFor().isEmpty());
+    }
+}
