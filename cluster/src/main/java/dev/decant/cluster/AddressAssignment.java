@@ -1,6 +1,5 @@
 package dev.decant.cluster;
 
-import java.util.Optional;
 import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Gives each process of a shape its name and its loopback address. */
@@ -38,7 +38,9 @@ final class AddressAssignment {
                 shape.ringOfCatalog(),
                 services,
                 shape.lease(),
-                !shape.cqlOnly(), shape.store(), Optional.empty());
+                !shape.cqlOnly(),
+                shape.store(),
+                Optional.empty());
     }
 
     private Ring ring(String name) {

@@ -73,8 +73,11 @@ public final class ClusterCommand {
     }
 
     @Command(description = "Start a process that has died, on whatever its data folder holds.")
-    void start(@Parameters(paramLabel = "NAME") String name,
- @Option(names = "--rebooted", description = "As after a reboot: nothing that was only in memory is left.") boolean rebooted, @Mixin Dir dir) {
+    void start(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--rebooted", description = "As after a reboot: nothing that was only in memory is left.")
+                    boolean rebooted,
+            @Mixin Dir dir) {
         LocalCluster cluster = dir.cluster();
         if (rebooted) {
             cluster.loseMemory(name);

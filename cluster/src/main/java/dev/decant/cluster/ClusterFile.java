@@ -1,11 +1,11 @@
 package dev.decant.cluster;
 
-import dev.decant.cluster.layout.StoreKind;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.client.TrustedCertificates;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.cluster.layout.WholeFile;
 import dev.decant.mover.config.Durations;
@@ -44,7 +44,8 @@ public record ClusterFile(
         String lease,
         String catalogRing,
         Map<String, String> rings,
-@Nullable String store, @Nullable String cluster,
+        @Nullable String store,
+        @Nullable String cluster,
         long linkPid,
         List<ClusterProcess> processes) {
 
@@ -55,7 +56,8 @@ public record ClusterFile(
         List<ClusterProcess> members = new ArrayList<>();
         for (Ring ring : topology.rings()) {
             ring.nodes()
-                    .forEach(node -> members.add(ClusterProcess.storage(ring, node, dataOfNode.apply(node.name()), topology.isOnCassandra())));
+                    .forEach(node -> members.add(ClusterProcess.storage(
+                            ring, node, dataOfNode.apply(node.name()), topology.isOnCassandra())));
         }
         topology.services().forEach(service -> members.add(ClusterProcess.service(service, credentials.secure())));
         return new ClusterFile(
@@ -70,7 +72,8 @@ public record ClusterFile(
                 Durations.format(topology.lease()),
                 topology.catalogRing(),
                 topology.placements(),
-topology.isOnCassandra() ? null : "own", topology.cluster().orElse(null),
+                topology.isOnCassandra() ? null : "own",
+                topology.cluster().orElse(null),
                 0,
                 members);
     }
@@ -130,7 +133,8 @@ topology.isOnCassandra() ? null : "own", topology.cluster().orElse(null),
         List<ClusterProcess> changed = processes.stream()
                 .map(member -> member.name().equals(name) ? member.withPid(pid) : member)
                 .toList();
-        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, changed);
+        return new ClusterFile(
+                token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, changed);
     }
 
     public StoreKind storeKind() {
@@ -138,15 +142,18 @@ topology.isOnCassandra() ? null : "own", topology.cluster().orElse(null),
     }
 
     ClusterFile foundedAs(String id) {
-        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, store, id, linkPid, processes);
+        return new ClusterFile(
+                token, ca, placements, sites, delay, lease, catalogRing, rings, store, id, linkPid, processes);
     }
 
     ClusterFile withLinkPid(long pid) {
-        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, pid, processes);
+        return new ClusterFile(
+                token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, pid, processes);
     }
 
     ClusterFile withDelay(Duration roundTrip) {
         String text = roundTrip.isZero() ? "0ms" : Durations.format(roundTrip);
-        return new ClusterFile(token, ca, placements, sites, text, lease, catalogRing, rings, store, cluster, linkPid, processes);
+        return new ClusterFile(
+                token, ca, placements, sites, text, lease, catalogRing, rings, store, cluster, linkPid, processes);
     }
 }

@@ -40,7 +40,9 @@ public record ClusterProcess(
                 node.site(),
                 0,
                 node.address(),
-isCassandra ? null : "http://" + node.http(), ring.name(), isCassandra ? null : node.rack(),
+                isCassandra ? null : "http://" + node.http(),
+                ring.name(),
+                isCassandra ? null : node.rack(),
                 data.toString(),
                 isCassandra ? node.cql() : null);
     }
@@ -55,7 +57,9 @@ isCassandra ? null : "http://" + node.http(), ring.name(), isCassandra ? null : 
                 service.address(),
                 server ? service.url(secure) : null,
                 null,
-null, null, null);
+                null,
+                null,
+                null);
     }
 
     ClusterProcess withPid(long newPid) {

@@ -1,7 +1,7 @@
 package dev.decant.cluster;
 
-import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.faults.LoopbackAddresses;
+import dev.decant.cluster.layout.StoreKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,8 @@ public final class ClusterShape {
     @Option(
             names = "--racks",
             paramLabel = "N",
-            description = "Nodes take the racks rack1, rack2, ... in turn; needs DECANT_STORE=own (default: ${DEFAULT-VALUE}).")
+            description =
+                    "Nodes take the racks rack1, rack2, ... in turn; needs DECANT_STORE=own (default: ${DEFAULT-VALUE}).")
     private int racks = 1;
 
     @Option(
@@ -205,8 +206,8 @@ public final class ClusterShape {
                 "--cql-only=" + cqlOnly,
                 "--node-heap=" + nodeHeapMiB));
         if (racks != 1) {
- arguments.add("--racks=" + racks);
-}
+            arguments.add("--racks=" + racks);
+        }
         frugal().ifPresent(chosen -> arguments.add("--frugal=" + chosen));
         return arguments;
     }

@@ -1,19 +1,17 @@
 package dev.decant.cluster;
 
-import java.util.function.Predicate;
-import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.StoreKind;
 import static java.util.Objects.requireNonNull;
 
-import dev.decant.cassandra.Schema;
-import dev.decant.cassandra.StoreConfig;
 import dev.decant.cluster.faults.WanProxy;
 import dev.decant.cluster.layout.NodeFiles;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.StoreKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 

@@ -1,9 +1,5 @@
 package dev.decant.cluster;
 
-import dev.decant.server.Config;
-import java.util.Optional;
-import dev.decant.server.OwnStoreConfig;
-import dev.decant.cluster.layout.StoreKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cassandra.StoreConfig;
@@ -12,7 +8,9 @@ import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.faults.FaultSwitches;
 import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.layout.ServiceFiles;
-import dev.decant.server.json.Json;
+import dev.decant.cluster.layout.StoreKind;
+import dev.decant.server.Config;
+import dev.decant.server.OwnStoreConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -21,6 +19,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -187,7 +186,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Config configOf(String site) {
-        return Config.read(folder.config(processes(Role.SERVER, site).get(0).name()).resolve(ServiceFiles.CONFIG));
+        return Config.read(
+                folder.config(processes(Role.SERVER, site).get(0).name()).resolve(ServiceFiles.CONFIG));
     }
 
     /** Takes one step of a rotation, which each process follows at its next start. Only for a cluster that this process brought up. */
@@ -290,7 +290,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sets how far a process's wall clock is from the true time. It lasts through restarts and heals. */
     public void skew(String name, Duration offset) {
-        switches.skew(isOnCassandra() ? serverOrMover(name) : LoopbackAddresses.process(process(name).address()), offset);
+        switches.skew(
+                isOnCassandra()
+                        ? serverOrMover(name)
+                        : LoopbackAddresses.process(process(name).address()),
+                offset);
     }
 
     /** That server or mover and the storage nodes no longer hear each other. Clients still reach it. */

@@ -1,13 +1,8 @@
 package dev.decant.cluster;
 
-import dev.decant.cluster.faults.FaultInjectedNode;
-import dev.decant.protocol.RequestRefused;
 import dev.decant.cassandra.Schema;
-import dev.decant.server.StoreAdmin;
-import dev.decant.cluster.layout.StoreFiles;
-import dev.decant.protocol.port.Unavailable;
-import dev.decant.cassandra.StoreConfig;
 import dev.decant.cluster.faults.FaultHooks;
+import dev.decant.cluster.faults.FaultInjectedNode;
 import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.faults.WanProxy;
 import dev.decant.cluster.layout.CredentialRotation;
@@ -18,7 +13,11 @@ import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.cluster.layout.ServiceProcess;
+import dev.decant.cluster.layout.StoreFiles;
 import dev.decant.cluster.layout.Topology;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.server.StoreAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,11 +61,11 @@ final class LocalClusterFiles {
 
     void writeProcesses() throws IOException {
         List<Path> jars = ClassPaths.frozen(ClassPaths.ofDecant(), jarFolder);
-if (topology.isOnCassandra()) {
- writeCassandraNodes();
-} else {
- writeNodes(jars);
-}
+        if (topology.isOnCassandra()) {
+            writeCassandraNodes();
+        } else {
+            writeNodes(jars);
+        }
         writeLink(jars);
         for (ServiceProcess service : topology.services()) {
             LaunchOptions launch = rigged(service.name(), service.address(), jars);
@@ -108,7 +107,13 @@ if (topology.isOnCassandra()) {
             for (Ring.Node node : ring.nodes()) {
                 LaunchOptions launch = rigged(node.name(), node.address(), jars);
                 new StoreFiles(topology, credentials)
-                        .ofNode(ring, node, folder.data(node.name()), sizing.node(), launch, FaultInjectedNode.class.getName())
+                        .ofNode(
+                                ring,
+                                node,
+                                folder.data(node.name()),
+                                sizing.node(),
+                                launch,
+                                FaultInjectedNode.class.getName())
                         .writeTo(launch.folder());
             }
         }

@@ -79,12 +79,25 @@ final class ApiServer implements ProcessRole {
                 new PlanRoutes(role.plans()),
                 new BatchRoutes(role.batches(), role.plans()),
                 new BackgroundRoutes(role.background(), role.batches()),
-                new PlacementRoutes(role.plans(), wanted -> components.store().prepare(wanted, role.sites().remaining())),
+                new PlacementRoutes(
+                        role.plans(),
+                        wanted ->
+                                components.store().prepare(wanted, role.sites().remaining())),
                 new RepairRoutes(role.repairs()),
                 new TokenRoutes(components.authorizer().tokens()),
                 new AuditRoutes(components.authorizer().audit()),
-                new StatusRoutes(loop, components.settings(), components.reports(), components.store().nodes(), role.repairs()),
-                new SiteRoutes(loop, components.settings(), components.reports(), role.repairs(), components.store()::requireFenceable),
+                new StatusRoutes(
+                        loop,
+                        components.settings(),
+                        components.reports(),
+                        components.store().nodes(),
+                        role.repairs()),
+                new SiteRoutes(
+                        loop,
+                        components.settings(),
+                        components.reports(),
+                        role.repairs(),
+                        components.store()::requireFenceable),
                 new NodeRoutes(components.settings(), components.store().nodes()),
                 new PageRoutes());
     }

@@ -1,25 +1,27 @@
 package dev.decant.server;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.decant.bulk.BulkClient;
 import dev.decant.cassandra.CassandraStore;
-import java.util.concurrent.CompletableFuture;
 import dev.decant.cassandra.DriverNetwork;
-import dev.decant.protocol.port.EventListener;
-import dev.decant.server.monitoring.GossipMonitor;
-import java.util.List;
-import dev.decant.operations.role.MoverRole;
-import dev.decant.wire.process.NettyLoop;
-import dev.decant.server.monitoring.NodeMonitor;
-import java.util.Optional;
-import dev.decant.mover.config.Placement;
-import dev.decant.server.port.PlacementKeyspaces;
-import dev.decant.protocol.port.Ports;
-import dev.decant.operations.role.ServerRole;
-import dev.decant.mover.config.Settings;
-import dev.decant.protocol.port.SiteFence;
 import dev.decant.cassandra.StoreConfig;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.MoverRole;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.port.WakeupChannel;
+import dev.decant.server.monitoring.GossipMonitor;
+import dev.decant.server.monitoring.NodeMonitor;
+import dev.decant.server.port.PlacementKeyspaces;
+import dev.decant.wire.process.NettyLoop;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /** A process on Cassandra. */
 final class CassandraBinding implements StoreBinding {
     private final CassandraStore store;

@@ -1,6 +1,5 @@
 package dev.decant.server;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.decant.cassandra.StoreConfig;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration file of an API server or a mover. docs/configuration.md describes each field.
@@ -90,7 +90,8 @@ public record Config(
                 tls,
                 allowPlaintext || plaintext,
                 bulk,
-                storage, store);
+                storage,
+                store);
     }
 
     /** What the file may leave to the flags is checked here, before anything starts. */

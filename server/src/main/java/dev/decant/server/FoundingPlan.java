@@ -1,9 +1,10 @@
 package dev.decant.server;
 
-import java.util.List;
-import dev.decant.store.format.NodeRef;
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.row.PlacementName;
+import dev.decant.store.format.NodeRef;
+import java.util.List;
+
 /**
  * What {@code decant init} makes a cluster of. It holds no secret.
  *
@@ -19,6 +20,7 @@ public record FoundingPlan(String catalogRing, List<Planned> placements, List<No
     }
 
     public FoundingPlan {
-        Config.require(catalogRing != null && placements != null && nodes != null, "give a catalogRing, placements and nodes");
+        Config.require(
+                catalogRing != null && placements != null && nodes != null, "give a catalogRing, placements and nodes");
     }
 }

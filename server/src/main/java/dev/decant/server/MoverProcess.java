@@ -42,7 +42,9 @@ final class MoverProcess implements ProcessRole {
         // Apart from the reports, which need the catalog: its own nodes may be the ones that are down.
         NodeGauges nodeGauges = new NodeGauges(components.settings().site(), components.meters());
         watchingNodes = new PeriodicTask(
-                ports, () -> SiteReports.EVERY, () -> components.store().nodes().lookHere().thenAccept(nodeGauges::show));
+                ports,
+                () -> SiteReports.EVERY,
+                () -> components.store().nodes().lookHere().thenAccept(nodeGauges::show));
     }
 
     private CompletableFuture<Void> report() {

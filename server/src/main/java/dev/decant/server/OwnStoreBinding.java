@@ -1,19 +1,20 @@
 package dev.decant.server;
 
-import dev.decant.protocol.support.Async;
-import dev.decant.operations.role.ClusterFounder;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import dev.decant.operations.role.MoverRole;
-import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.mover.config.Placement;
-import dev.decant.protocol.port.Ports;
-import dev.decant.server.monitoring.ReportMonitor;
-import dev.decant.operations.role.ServerRole;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.ClusterFounder;
+import dev.decant.operations.role.MoverRole;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.SiteFence;
-import dev.decant.store.catalog.StoreClient;
 import dev.decant.protocol.port.WakeupChannel;
+import dev.decant.protocol.support.Async;
+import dev.decant.server.monitoring.NodeMonitor;
+import dev.decant.server.monitoring.ReportMonitor;
+import dev.decant.store.catalog.StoreClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** A process on Decant's own store. */
 record OwnStoreBinding(StoreClient store, Ports ports, NodeMonitor nodes) implements StoreBinding {
     OwnStoreBinding(StoreClient store, WakeupChannel wakeup) {

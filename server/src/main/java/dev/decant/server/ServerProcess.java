@@ -1,13 +1,10 @@
 package dev.decant.server;
 
-import dev.decant.protocol.port.EventListener;
-import dev.decant.bulk.BulkClient;
-import dev.decant.cassandra.CassandraStore;
-import dev.decant.cassandra.DriverNetwork;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.os.StopSignal;
+import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
@@ -19,11 +16,9 @@ import dev.decant.server.http.Authorizer;
 import dev.decant.server.http.HttpListener;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.ProcessHealth;
 import dev.decant.server.monitoring.RequestMetrics;
 import dev.decant.server.monitoring.SiteReports;
-import dev.decant.server.port.PlacementKeyspaces;
 import dev.decant.server.port.UdpWakeupChannel;
 import dev.decant.wire.process.JsonLogs;
 import dev.decant.wire.process.LoggingEventListener;
@@ -43,9 +38,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,15 +139,7 @@ public final class ServerProcess {
                 new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, ports.metadata()));
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
-        return new SharedComponents(
-                config,
-                settings,
-                ports,
-                store,
-                authorizer,
-                firstToken,
-                reports,
-                meters);
+        return new SharedComponents(config, settings, ports, store, authorizer, firstToken, reports, meters);
     }
 
     /**

@@ -1,13 +1,10 @@
 package dev.decant.server;
 
-import dev.decant.cassandra.CassandraStore;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
 import dev.decant.server.http.Authorizer;
-import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.SiteReports;
-import dev.decant.server.port.PlacementKeyspaces;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 
 /** What every process has, and builds its {@link ProcessRole} from. */

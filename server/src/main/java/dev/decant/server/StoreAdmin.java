@@ -1,20 +1,21 @@
 package dev.decant.server;
 
+import dev.decant.mover.config.Placement;
+import dev.decant.operations.role.ClusterFounder;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
-import java.time.Clock;
-import dev.decant.operations.role.ClusterFounder;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Function;
-import dev.decant.store.format.Holder;
-import java.util.List;
-import dev.decant.wire.process.NettyLoop;
 import dev.decant.store.call.NodeCalls;
-import dev.decant.store.format.NodeRef;
-import dev.decant.mover.config.Placement;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.wire.process.NettyLoop;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
+
 /** What an operator asks of the nodes themselves, since it is needed while no server runs. Each method blocks. */
 public final class StoreAdmin implements AutoCloseable {
     private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(60);
@@ -31,8 +32,10 @@ public final class StoreAdmin implements AutoCloseable {
 
     /** Gives the cluster's id. It adds only what is missing. */
     public String found(List<String> sites, FoundingPlan plan) {
-        List<Placement> placements = plan.placements().stream().map(FoundingPlan.Planned::placement).toList();
-        return idOf(loop.await(() -> new ClusterFounder(store).found(sites, plan.nodes(), plan.catalogRing(), placements)));
+        List<Placement> placements =
+                plan.placements().stream().map(FoundingPlan.Planned::placement).toList();
+        return idOf(
+                loop.await(() -> new ClusterFounder(store).found(sites, plan.nodes(), plan.catalogRing(), placements)));
     }
 
     public String cluster() {
@@ -77,13 +80,18 @@ public final class StoreAdmin implements AutoCloseable {
     private <A extends Record> CompletableFuture<List<NodeState>> ask(
             Stream<NodeRef> nodes, Call<Call.Nothing, A> call, Function<A, String> waitingFor) {
         return Async.map(
-                nodes.filter(it -> it.site().equals(store.access().site())).distinct().toList(),
+                nodes.filter(it -> it.site().equals(store.access().site()))
+                        .distinct()
+                        .toList(),
                 node -> store.quorums()
                         .peers()
                         .call(node, call, Call.NOTHING, store.limits().callTimeout())
                         .handle((answer, failure) -> failure == null
                                 ? new NodeState(node, true, waitingFor.apply(answer))
-                                : new NodeState(node, false, String.valueOf(Async.cause(failure).getMessage()))));
+                                : new NodeState(
+                                        node,
+                                        false,
+                                        String.valueOf(Async.cause(failure).getMessage()))));
     }
 
     @Override

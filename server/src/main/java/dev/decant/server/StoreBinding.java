@@ -1,14 +1,15 @@
 package dev.decant.server;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import dev.decant.operations.role.MoverRole;
-import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.mover.config.Placement;
-import dev.decant.protocol.port.Ports;
-import dev.decant.operations.role.ServerRole;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.MoverRole;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.SiteFence;
+import dev.decant.server.monitoring.NodeMonitor;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** All that differs between a process on Decant's own store and one on Cassandra. */
 interface StoreBinding {
     Ports ports();

@@ -1,19 +1,19 @@
 package dev.decant.cli.verb;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import dev.decant.store.format.Group;
-import dev.decant.store.format.NodeRef;
-import dev.decant.server.OwnStoreConfig;
-import dev.decant.server.StoreAdmin;
-import java.util.TreeMap;
 import static java.util.stream.Collectors.joining;
 
 import dev.decant.cassandra.CassandraDoctor;
 import dev.decant.cassandra.DoctorFinding;
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.server.OwnStoreConfig;
+import dev.decant.server.StoreAdmin;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.NodeRef;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -32,7 +32,8 @@ public final class DoctorVerb implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<DoctorFinding> findings = storage.isOnCassandra() ? storage.ask(CassandraDoctor::examine) : storage.askStore(this::examine);
+        List<DoctorFinding> findings =
+                storage.isOnCassandra() ? storage.ask(CassandraDoctor::examine) : storage.askStore(this::examine);
         boolean healthy = findings.stream().noneMatch(found -> found.severity() == DoctorFinding.Severity.BREAKS);
         storage.terminal().show(new Result(healthy, findings), DoctorVerb::text);
         return (healthy ? ExitCode.OK : ExitCode.FAILED).code();
@@ -43,16 +44,25 @@ public final class DoctorVerb implements Callable<Integer> {
         List<DoctorFinding> findings = new ArrayList<>();
         OwnStoreConfig config = storage.store();
         if (config.cluster() == null) {
-            findings.add(warning("this file", "cluster", "none",
-                    "Set it to \"%s\", so that no process takes another cluster for its own".formatted(admin.cluster())));
+            findings.add(warning(
+                    "this file",
+                    "cluster",
+                    "none",
+                    "Set it to \"%s\", so that no process takes another cluster for its own"
+                            .formatted(admin.cluster())));
         }
         if (config.credentials().tls() == null) {
-            findings.add(warning("this file", "tls", "none", "Whoever can listen on the network can read and write every table"));
+            findings.add(warning(
+                    "this file", "tls", "none", "Whoever can listen on the network can read and write every table"));
         }
         List<StoreAdmin.NodeState> nodes = admin.nodes();
         for (StoreAdmin.NodeState it : nodes) {
             if (!it.waitingFor().isEmpty()) {
-                findings.add(warning(it.node().name(), "state", it.answered() ? "catching-up" : "down", "Waiting for " + it.waitingFor()));
+                findings.add(warning(
+                        it.node().name(),
+                        "state",
+                        it.answered() ? "catching-up" : "down",
+                        "Waiting for " + it.waitingFor()));
             }
         }
         nodes.stream()
@@ -60,7 +70,11 @@ public final class DoctorVerb implements Callable<Integer> {
                 .collect(Collectors.groupingBy(NodeRef::ring, TreeMap::new, Collectors.counting()))
                 .forEach((ring, count) -> {
                     if (count < Group.FULL_SEATS) {
-                        findings.add(warning("ring " + ring, "nodes", count.toString(), "One failure stops it in this site. Give it three nodes"));
+                        findings.add(warning(
+                                "ring " + ring,
+                                "nodes",
+                                count.toString(),
+                                "One failure stops it in this site. Give it three nodes"));
                     }
                 });
         return findings;

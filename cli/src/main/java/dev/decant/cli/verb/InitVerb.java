@@ -1,6 +1,5 @@
 package dev.decant.cli.verb;
 
-import dev.decant.server.FoundingPlan;
 import static java.util.stream.Collectors.joining;
 
 import dev.decant.cassandra.PlacementConfig;
@@ -10,6 +9,7 @@ import dev.decant.cassandra.StoreConfig;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.server.FoundingPlan;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -51,14 +51,16 @@ public final class InitVerb implements Runnable {
             storage.terminal().show(storage.plan(), InitVerb::describe);
         } else {
             FoundingPlan plan = storage.plan();
-            storage.terminal().show(new Founded(storage.askStore(admin -> admin.found(storage.sites(), plan))), this::nextStep);
+            storage.terminal()
+                    .show(new Founded(storage.askStore(admin -> admin.found(storage.sites(), plan))), this::nextStep);
         }
     }
 
     private static String describe(FoundingPlan plan) {
         return "%,d nodes, with the catalog on ring %s".formatted(plan.nodes().size(), plan.catalogRing())
                 + plan.placements().stream()
-                        .map(it -> "%n  placement %s on ring %s, with the %s profile".formatted(it.name(), it.ring(), it.cold() ? "cold" : "hot"))
+                        .map(it -> "%n  placement %s on ring %s, with the %s profile"
+                                .formatted(it.name(), it.ring(), it.cold() ? "cold" : "hot"))
                         .collect(joining());
     }
 
@@ -66,7 +68,8 @@ public final class InitVerb implements Runnable {
         return "Cluster %s is ready.".formatted(founded.cluster())
                 + (storage.store().cluster() != null
                         ? ""
-                        : " Add this line to the topology, render again, and copy the files:%n  cluster: \"%s\"".formatted(founded.cluster()));
+                        : " Add this line to the topology, render again, and copy the files:%n  cluster: \"%s\""
+                                .formatted(founded.cluster()));
     }
 
     private void makeSchema() {

@@ -1,12 +1,12 @@
 package dev.decant.cli.verb;
 
-import java.util.stream.Collectors;
-import dev.decant.cli.terminal.ExitCode;
-import dev.decant.server.StoreAdmin;
 import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.StorageNode;
+import dev.decant.server.StoreAdmin;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,10 +28,15 @@ public final class NodeVerbs {
                 "A server's or mover's configuration tells its whole site, and a node's only that node."
             })
     int goOn(@Mixin StorageOptions storage) {
-        List<StoreAdmin.NodeState> told = storage.askStore(admin -> storage.node().map(it -> admin.goOn(it.node())).orElseGet(admin::goOn));
-        storage.terminal().show(told, all -> all.stream()
-                .map(it -> it.answered() ? it.node().name() + " goes on" : "not told: " + it.waitingFor())
-                .collect(Collectors.joining("\n")));
+        List<StoreAdmin.NodeState> told = storage.askStore(
+                admin -> storage.node().map(it -> admin.goOn(it.node())).orElseGet(admin::goOn));
+        storage.terminal()
+                .show(
+                        told,
+                        all -> all.stream()
+                                .map(it ->
+                                        it.answered() ? it.node().name() + " goes on" : "not told: " + it.waitingFor())
+                                .collect(Collectors.joining("\n")));
         return (told.stream().allMatch(StoreAdmin.NodeState::answered) ? ExitCode.OK : ExitCode.UNREACHABLE).code();
     }
 

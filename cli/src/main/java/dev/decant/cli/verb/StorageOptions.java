@@ -1,30 +1,30 @@
 package dev.decant.cli.verb;
 
-import dev.decant.server.Config;
-import java.time.Duration;
-import dev.decant.server.FoundingPlan;
-import java.util.Optional;
-import dev.decant.server.OwnStoreConfig;
-import dev.decant.protocol.RequestRefused;
-import dev.decant.storage.StorageConfig;
-import dev.decant.server.StoreAdmin;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Terminal;
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.server.Config;
+import dev.decant.server.FoundingPlan;
+import dev.decant.server.OwnStoreConfig;
+import dev.decant.server.StoreAdmin;
 import dev.decant.server.json.Json;
+import dev.decant.storage.StorageConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -67,13 +67,20 @@ final class StorageOptions {
     }
 
     OwnStoreConfig store() {
-        return node().map(it -> new OwnStoreConfig(it.cluster(), Stream.concat(Stream.of(it.address()), it.seeds().stream()).distinct().toList(), it.credentials()))
+        return node().map(it -> new OwnStoreConfig(
+                        it.cluster(),
+                        Stream.concat(Stream.of(it.address()), it.seeds().stream())
+                                .distinct()
+                                .toList(),
+                        it.credentials()))
                 .or(() -> Optional.ofNullable(parse(file, Config.class).store()))
-                .orElseThrow(() -> ExitCode.USAGE.because(file + " has no \"store\". On Cassandra, use the host's control script"));
+                .orElseThrow(() -> ExitCode.USAGE.because(
+                        file + " has no \"store\". On Cassandra, use the host's control script"));
     }
 
     <T> T askStore(Function<StoreAdmin, T> question) {
-        Duration lease = node().map(StorageConfig::lease).orElseGet(() -> parse(file, Config.class).lease());
+        Duration lease = node().map(StorageConfig::lease)
+                .orElseGet(() -> parse(file, Config.class).lease());
         try (StoreAdmin admin = new StoreAdmin(store(), field("site").asText(), lease)) {
             return answerOf(() -> question.apply(admin));
         } catch (IllegalArgumentException e) {
@@ -84,7 +91,8 @@ final class StorageOptions {
     FoundingPlan plan() {
         Path beside = file.resolveSibling(FoundingPlan.FILE);
         if (!Files.exists(beside)) {
-            throw ExitCode.USAGE.because(beside + " is missing: give the configuration of a site's first mover or server");
+            throw ExitCode.USAGE.because(
+                    beside + " is missing: give the configuration of a site's first mover or server");
         }
         return parse(beside, FoundingPlan.class);
     }

@@ -1,9 +1,5 @@
 package dev.decant.cluster.deploy;
 
-import java.util.Optional;
-import dev.decant.storage.StorageMain;
-import dev.decant.cluster.layout.StoreFiles;
-import dev.decant.cluster.layout.StoreKind;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.type.TypeReference;
@@ -20,9 +16,12 @@ import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.cluster.layout.ServiceProcess;
+import dev.decant.cluster.layout.StoreFiles;
+import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.layout.Template;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.cluster.layout.WholeFile;
+import dev.decant.storage.StorageMain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +30,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -176,7 +176,8 @@ final class DeploymentWriter {
 
     private void requireSameCluster(ClusterFile earlier) {
         if (earlier.cluster() != null && !topology.cluster().equals(Optional.of(earlier.cluster()))) {
-            throw new ClusterException("%s was rendered with cluster: \"%s\". Keep that in the topology".formatted(out, earlier.cluster()));
+            throw new ClusterException("%s was rendered with cluster: \"%s\". Keep that in the topology"
+                    .formatted(out, earlier.cluster()));
         }
     }
 
@@ -203,7 +204,13 @@ final class DeploymentWriter {
         }
         LaunchOptions launch = launch(node.name(), List.of(Path.of(paths.release(), "lib", "*")));
         ProcessFiles files = new StoreFiles(topology, credentials)
-                .ofNode(ring, node, Path.of(paths.data(), node.name()), file.sizeOf(ring), launch, StorageMain.class.getName());
+                .ofNode(
+                        ring,
+                        node,
+                        Path.of(paths.data(), node.name()),
+                        file.sizeOf(ring),
+                        launch,
+                        StorageMain.class.getName());
         place(files, node.address(), node.name(), "storage", Ring.HTTP_PORT);
     }
 
@@ -244,7 +251,8 @@ final class DeploymentWriter {
     private void writeControl(String host) throws IOException {
         String script = new Template("control.sh")
                 .with("host", host)
-.with("store", topology.isOnCassandra() ? "cassandra" : "own").with("release", paths.release())
+                .with("store", topology.isOnCassandra() ? "cassandra" : "own")
+                .with("release", paths.release())
                 .with("processes", String.join("\n", processesByHost.get(host)))
                 .with("config", paths.config())
                 .with("state", paths.state())

@@ -1,9 +1,5 @@
 package dev.decant.cluster.deploy;
 
-import java.util.HashMap;
-import java.util.Optional;
-import dev.decant.server.OwnStoreConfig;
-import dev.decant.cluster.layout.StoreKind;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -12,8 +8,10 @@ import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.layout.JvmSize;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
+import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.protocol.row.PlacementName;
+import dev.decant.server.OwnStoreConfig;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,10 +20,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,7 +54,8 @@ record TopologyFile(
         String catalogRing,
         Map<String, JvmSize> sizes,
         Map<String, Site> sites,
-        List<String> retired, @Nullable String cluster) {
+        List<String> retired,
+        @Nullable String cluster) {
 
     private static final String NAME = "[a-z][a-z0-9-]{0,23}";
     private static final String COLD_NAME = "(cold|archiv).*";
@@ -102,7 +103,7 @@ record TopologyFile(
     /** @param racks the storage hosts of each rack, or none */
     record Site(Map<String, List<String>> rings, Map<String, List<String>> racks, HostGroup servers, HostGroup movers) {
         Site {
- racks = requireNonNullElse(racks, Map.of());
+            racks = requireNonNullElse(racks, Map.of());
             require(rings != null && servers != null && movers != null, "a site needs rings, servers and movers");
         }
 
@@ -130,7 +131,9 @@ record TopologyFile(
                 placements != null && !placements.isEmpty() && !placements.containsValue(null),
                 "give placements, each with its ring");
         require(sites != null && !sites.isEmpty(), "give sites");
-        require(cluster == null || cluster.matches(OwnStoreConfig.CLUSTER_ID), "cluster must be the 16 digits that decant init printed");
+        require(
+                cluster == null || cluster.matches(OwnStoreConfig.CLUSTER_ID),
+                "cluster must be the 16 digits that decant init printed");
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
         paths = requireNonNullElse(paths, new Paths(null, null, null, null, null));
         sizes = requireNonNullElse(sizes, Map.of());
@@ -182,7 +185,9 @@ record TopologyFile(
     }
 
     Topology topology(StoreKind store) {
-        if (store == StoreKind.CASSANDRA && (cluster != null || sites.values().stream().anyMatch(it -> !it.racks().isEmpty()))) {
+        if (store == StoreKind.CASSANDRA
+                && (cluster != null
+                        || sites.values().stream().anyMatch(it -> !it.racks().isEmpty()))) {
             throw new ClusterException("a topology's cluster and racks need DECANT_STORE=own");
         }
         List<ServiceProcess> services = new ArrayList<>();
@@ -200,7 +205,18 @@ record TopologyFile(
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
         return new Topology(
-                name, List.copyOf(sites.keySet()), retired, rings, ringOf, cold, catalogRing, services, lease, true, store, Optional.ofNullable(cluster));
+                name,
+                List.copyOf(sites.keySet()),
+                retired,
+                rings,
+                ringOf,
+                cold,
+                catalogRing,
+                services,
+                lease,
+                true,
+                store,
+                Optional.ofNullable(cluster));
     }
 
     private List<String> ringNames() {
@@ -221,8 +237,11 @@ record TopologyFile(
                     "with TLS, list ring " + ring + " by IP address");
             Map<String, String> racks = parts.rackByHost();
             for (int n = 0; n < hosts.size(); n++) {
-                require(racks.isEmpty() || racks.containsKey(hosts.get(n)), hosts.get(n) + " is on none of the racks of " + site);
-                nodes.add(new Ring.Node(site + "-" + ring + "-" + (n + 1), site, hosts.get(n), racks.getOrDefault(hosts.get(n), "")));
+                require(
+                        racks.isEmpty() || racks.containsKey(hosts.get(n)),
+                        hosts.get(n) + " is on none of the racks of " + site);
+                nodes.add(new Ring.Node(
+                        site + "-" + ring + "-" + (n + 1), site, hosts.get(n), racks.getOrDefault(hosts.get(n), "")));
             }
         });
         return new Ring(ring, nodes);

@@ -1,11 +1,11 @@
 package dev.decant.cluster.faults;
 
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
-import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.List;
 
 /** How a process of the local cluster learns who it is and where the switchboard is. */

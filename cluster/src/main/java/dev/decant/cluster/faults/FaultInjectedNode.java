@@ -1,6 +1,7 @@
 package dev.decant.cluster.faults;
 
 import dev.decant.storage.StorageMain;
+
 /** The real storage node, with a wall clock that obeys the switchboard. */
 public final class FaultInjectedNode {
     private FaultInjectedNode() {}

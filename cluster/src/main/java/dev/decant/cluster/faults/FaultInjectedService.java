@@ -5,10 +5,6 @@ import dev.decant.server.Config;
 import dev.decant.server.ProcessEnvironment;
 import dev.decant.server.ServerProcess;
 import java.nio.file.Path;
-import java.time.Clock;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.time.ZoneOffset;
 import java.util.Locale;
 
 /**

@@ -1,11 +1,9 @@
 package dev.decant.cluster.layout;
 
-import dev.decant.server.FoundingPlan;
-import java.util.Optional;
 import dev.decant.cassandra.PlacementConfig;
 import dev.decant.cassandra.RingConfig;
 import dev.decant.cassandra.StoreConfig;
-import dev.decant.server.json.Json;
+import dev.decant.server.FoundingPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The configuration of one API server or mover. */
 public record ServiceFiles(

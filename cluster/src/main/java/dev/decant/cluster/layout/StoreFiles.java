@@ -1,16 +1,17 @@
 package dev.decant.cluster.layout;
 
+import dev.decant.server.FoundingPlan;
+import dev.decant.server.OwnStoreConfig;
+import dev.decant.store.format.NodeRef;
+import dev.decant.wire.WireCredentials;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import dev.decant.server.FoundingPlan;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.decant.store.format.NodeRef;
-import dev.decant.server.OwnStoreConfig;
-import java.nio.file.Path;
-import dev.decant.wire.WireCredentials;
+
 /** The files of a deployment on Decant's own store: each node's, and what the other processes need to reach the nodes. */
 public record StoreFiles(Topology topology, Credentials credentials) {
     public static final String NODE_CONFIG = "node.json";
@@ -34,14 +35,20 @@ public record StoreFiles(Topology topology, Credentials credentials) {
         // Those of every site, so that a site that has lost all its disks finds its cluster again.
         config.put(
                 "seeds",
-                topology.remainingSites().stream().flatMap(site -> seedsIn(site, node.name()).stream()).toList());
+                topology.remainingSites().stream()
+                        .flatMap(site -> seedsIn(site, node.name()).stream())
+                        .toList());
         topology.cluster().ifPresent(id -> config.put("cluster", id));
         config.put("data", data.toString());
         config.put("lease", topology.lease());
         config.put("credentials", credentialsIn(launch.folder()));
         config.put("cacheMiB", size.heapMiB());
         return files.addJson(NODE_CONFIG, config)
-                .command(size.optionsWithSmallStart(), launch, main, List.of("--config", launch.folder().resolve(NODE_CONFIG).toString()));
+                .command(
+                        size.optionsWithSmallStart(),
+                        launch,
+                        main,
+                        List.of("--config", launch.folder().resolve(NODE_CONFIG).toString()));
     }
 
     /** @param folder holds the process's certificates */
@@ -63,7 +70,9 @@ public record StoreFiles(Topology topology, Credentials credentials) {
                 topology.catalogRing(),
                 topology.placements().entrySet().stream()
                         .map(it -> new FoundingPlan.Planned(
-                                it.getKey(), it.getValue(), topology.coldPlacements().contains(it.getKey())))
+                                it.getKey(),
+                                it.getValue(),
+                                topology.coldPlacements().contains(it.getKey())))
                         .toList(),
                 topology.rings().stream()
                         .flatMap(ring -> ring.nodes().stream()

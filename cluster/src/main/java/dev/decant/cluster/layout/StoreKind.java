@@ -1,6 +1,7 @@
 package dev.decant.cluster.layout;
 
 import dev.decant.cluster.ClusterException;
+
 /** What a cluster keeps its tables in. */
 public enum StoreKind {
     CASSANDRA,

@@ -1,9 +1,9 @@
 package dev.decant.cluster.layout;
 
-import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -26,15 +26,28 @@ public record Topology(
         String catalogRing,
         List<ServiceProcess> services,
         Duration lease,
-        boolean bulk, StoreKind store, Optional<String> cluster) {
+        boolean bulk,
+        StoreKind store,
+        Optional<String> cluster) {
     public Topology foundedAs(String id) {
-        return new Topology(name, sites, retired, rings, placements, coldPlacements, catalogRing, services, lease, bulk, store, Optional.of(id));
+        return new Topology(
+                name,
+                sites,
+                retired,
+                rings,
+                placements,
+                coldPlacements,
+                catalogRing,
+                services,
+                lease,
+                bulk,
+                store,
+                Optional.of(id));
     }
 
     public boolean isOnCassandra() {
         return store == StoreKind.CASSANDRA;
     }
-
 
     public List<String> remainingSites() {
         return sites.stream().filter(site -> !retired.contains(site)).toList();

@@ -28,7 +28,9 @@ class ControlScriptTest {
         Files.writeString(
                 dir.resolve("control"),
                 new Template("control.sh")
-                        .with("host", "127.0.0.1").with("store", "cassandra").with("release", dir)
+                        .with("host", "127.0.0.1")
+                        .with("store", "cassandra")
+                        .with("release", dir)
                         .with("processes", "node storage 1")
                         .with("config", config)
                         .with("state", dir)

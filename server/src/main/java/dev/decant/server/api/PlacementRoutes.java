@@ -1,6 +1,5 @@
 package dev.decant.server.api;
 
-import java.util.function.Function;
 import static dev.decant.cassandra.PlacementConfig.NAME;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,15 +16,16 @@ import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.server.port.PlacementKeyspaces;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Listing placements, and adding and removing them while the cluster runs. */
-public record PlacementRoutes(PlanCommands plans, Function<Placement, CompletableFuture<Placement>> prepare) implements RouteGroup {
+public record PlacementRoutes(PlanCommands plans, Function<Placement, CompletableFuture<Placement>> prepare)
+        implements RouteGroup {
 
     record Wanted(String ring, Profile profile) {
         Wanted {

@@ -1,7 +1,5 @@
 package dev.decant.server.api;
 
-import java.util.function.Function;
-import dev.decant.cassandra.CassandraStore;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.repair.RepairRequests;
 import dev.decant.mover.repair.RepairWatermark;
@@ -20,11 +18,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Listing the sites, and retiring some for good. */
 public record SiteRoutes(
-        ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs, Function<List<String>, CompletableFuture<Void>> requireFenceable)
+        ProtocolLoop loop,
+        Settings settings,
+        SiteReports reports,
+        RepairRequests repairs,
+        Function<List<String>, CompletableFuture<Void>> requireFenceable)
         implements RouteGroup {
 
     record WantedRetirement(List<String> sites) {
@@ -58,7 +61,8 @@ public record SiteRoutes(
                 .filter(it -> !settings.siteRegistry().facts().leaving().contains(it))
                 .toList();
         settings.siteRegistry().requireRetirable(leaving);
-        return requireFenceable.apply(leaving)
+        return requireFenceable
+                .apply(leaving)
                 .thenCompose(fenceable -> reports.silentAmong(remaining))
                 .thenCompose(silent -> {
                     if (!silent.isEmpty()) {

@@ -7,7 +7,6 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,16 @@ public final class GossipMonitor implements NodeMonitor {
     }
 
     private static RingView view(String ring, List<NodeStatus> nodes, boolean stale) {
-        return new RingView(ring, nodes, stale, site -> RingHealth.of(ring, nodes.stream().filter(it -> it.site().equals(site)).toList()).failuresToOutage());
+        return new RingView(
+                ring,
+                nodes,
+                stale,
+                site -> RingHealth.of(
+                                ring,
+                                nodes.stream()
+                                        .filter(it -> it.site().equals(site))
+                                        .toList())
+                        .failuresToOutage());
     }
 
     private CompletableFuture<RingView> ask(String ring) {

@@ -1,10 +1,10 @@
 package dev.decant.server.monitoring;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.List;
 import dev.decant.bulk.NodeStatus;
 import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 
 /** The storage nodes, as this process finds them. It needs no mover, and goes on while the catalog is down. */
@@ -38,7 +38,8 @@ public interface NodeMonitor {
     static List<RingHealth> health(List<RingView> rings, String site) {
         return rings.stream()
                 .filter(ring -> !ring.nodesIn(site).isEmpty())
-                .map(ring -> RingHealth.of(ring.name(), ring.nodesIn(site), ring.failuresToOutage().applyAsInt(site)))
+                .map(ring -> RingHealth.of(
+                        ring.name(), ring.nodesIn(site), ring.failuresToOutage().applyAsInt(site)))
                 .toList();
     }
 }

@@ -1,26 +1,27 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.bulk.NodeStatus;
+import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.Call;
-import java.util.concurrent.CompletableFuture;
+import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Directory;
-import java.time.Duration;
+import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.decant.store.format.Holder;
 import java.util.List;
 import java.util.Map;
-import dev.decant.store.call.NodeCalls;
-import dev.decant.store.format.NodeRef;
-import dev.decant.bulk.NodeStatus;
-import org.jspecify.annotations.Nullable;
-import dev.decant.protocol.support.PeriodicTask;
-import java.util.function.Predicate;
-import dev.decant.protocol.port.ProtocolLoop;
 import java.util.Set;
-import dev.decant.store.catalog.StoreClient;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** Asks each node of Decant's own store for its report. It calls other sites only when an operator looks. */
 public final class ReportMonitor implements NodeMonitor {
     /** A look waits this long for a node, and far less for one that was silent last time. A later answer still counts next time. */
@@ -55,7 +56,8 @@ public final class ReportMonitor implements NodeMonitor {
     public CompletableFuture<List<RingView>> look() {
         if (latest == null || (latest.isDone() && loop.nanos() - askedAt > REUSE.toNanos())) {
             askedAt = loop.nanos();
-            latest = lookAt(site -> store.charters().known().stream().noneMatch(it -> it.isFenced(site, store.access().site())));
+            latest = lookAt(site -> store.charters().known().stream()
+                    .noneMatch(it -> it.isFenced(site, store.access().site())));
         }
         return latest;
     }
@@ -68,7 +70,8 @@ public final class ReportMonitor implements NodeMonitor {
     private CompletableFuture<List<RingView>> lookAt(Predicate<String> sites) {
         Map<String, NodeCalls.Report> reports = new HashMap<>();
         return atMost(PATIENCE, learn()).thenCompose(learnt -> {
-            List<NodeRef> asked = nodes.values().stream().filter(it -> sites.test(it.site())).toList();
+            List<NodeRef> asked =
+                    nodes.values().stream().filter(it -> sites.test(it.site())).toList();
             return Async.map(asked, node -> ask(node, reports))
                     .thenApply(waited -> asked.stream()
                             .map(NodeRef::ring)
@@ -89,7 +92,8 @@ public final class ReportMonitor implements NodeMonitor {
                     .thenCompose(noted -> directory.nodes())
                     .thenAccept(all -> all.forEach(it -> nodes.put(it.name(), it)))
                     .thenCompose(noted -> directory.groupIds())
-                    .thenCompose(ids -> Async.forEach(ids, READS_AT_ONCE, id -> directory.group(id).thenAccept(this::note)))
+                    .thenCompose(ids -> Async.forEach(
+                            ids, READS_AT_ONCE, id -> directory.group(id).thenAccept(this::note)))
                     .thenRun(() -> hasLearnt = true));
         }
         return learning;
@@ -106,7 +110,11 @@ public final class ReportMonitor implements NodeMonitor {
                 patience,
                 store.quorums()
                         .peers()
-                        .call(node, NodeCalls.REPORT, Call.NOTHING, store.limits().callTimeout())
+                        .call(
+                                node,
+                                NodeCalls.REPORT,
+                                Call.NOTHING,
+                                store.limits().callTimeout())
                         .thenAccept(report -> {
                             silent.remove(node.name());
                             reports.put(node.name(), report);
@@ -121,7 +129,10 @@ public final class ReportMonitor implements NodeMonitor {
         List<Group> known = List.copyOf(groups.values());
         return new RingView(
                 ring,
-                asked.stream().filter(it -> it.ring().equals(ring)).map(it -> status(it, reports.get(it.name()))).toList(),
+                asked.stream()
+                        .filter(it -> it.ring().equals(ring))
+                        .map(it -> status(it, reports.get(it.name())))
+                        .toList(),
                 false,
                 site -> failuresToOutage(known, ring, site, reports));
     }
@@ -142,7 +153,9 @@ public final class ReportMonitor implements NodeMonitor {
         for (Group group : groups) {
             List<Holder> holders = group.candidatesIn(site);
             if (holders.stream().anyMatch(it -> it.node().ring().equals(ring))) {
-                long voters = holders.stream().filter(it -> votes(it, reports.get(it.node().name()))).count();
+                long voters = holders.stream()
+                        .filter(it -> votes(it, reports.get(it.node().name())))
+                        .count();
                 fewest = Math.min(fewest, voters - group.quorum() + 1);
             }
         }
@@ -151,6 +164,8 @@ public final class ReportMonitor implements NodeMonitor {
 
     private static boolean votes(Holder holder, NodeCalls.@Nullable Report report) {
         return report != null
-                && report.replicas().stream().anyMatch(it -> it.id().equals(holder.id()) && it.waitingFor().isEmpty());
+                && report.replicas().stream()
+                        .anyMatch(it ->
+                                it.id().equals(holder.id()) && it.waitingFor().isEmpty());
     }
 }

@@ -25,7 +25,12 @@ public record RingHealth(String name, int nodes, List<String> down, List<String>
     }
 
     static RingHealth of(String name, List<NodeStatus> nodes, int failuresToOutage) {
-        return new RingHealth(name, nodes.size(), named(nodes, NodeStatus.DOWN), named(nodes, NodeStatus.CATCHING_UP), failuresToOutage);
+        return new RingHealth(
+                name,
+                nodes.size(),
+                named(nodes, NodeStatus.DOWN),
+                named(nodes, NodeStatus.CATCHING_UP),
+                failuresToOutage);
     }
 
     private static List<String> named(List<NodeStatus> nodes, String state) {

@@ -1,8 +1,5 @@
 package dev.decant.wire.process;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import dev.decant.protocol.port.ProtocolLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.nio.NioEventLoopGroup;
@@ -11,7 +8,10 @@ import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
 
@@ -37,7 +37,9 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
     /** Runs a step on the loop, and waits for its end. Only another thread may ask. */
     public <T> T await(Supplier<CompletableFuture<T>> step) {
         try {
-            return CompletableFuture.supplyAsync(step, this).thenCompose(running -> running).join();
+            return CompletableFuture.supplyAsync(step, this)
+                    .thenCompose(running -> running)
+                    .join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
