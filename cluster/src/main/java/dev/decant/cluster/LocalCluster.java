@@ -11,6 +11,7 @@ import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.cluster.layout.StoreKind;
 import dev.decant.server.Config;
 import dev.decant.server.OwnStoreConfig;
+import dev.decant.storage.disk.Proofs;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -332,6 +333,11 @@ public final class LocalCluster implements AutoCloseable {
         processes(Role.STORAGE).stream()
                 .filter(node -> ring.equals(node.ring()))
                 .forEach(node -> switches.lag(LoopbackAddresses.process(node.address()), oneWay));
+    }
+
+    /** What a cut or a lag holds at this moment never arrives, and its connections end. */
+    public void loseWhatIsHeld() {
+        switches.loseWhatIsHeld();
     }
 
     /** Ends every cut, isolation and lag. */

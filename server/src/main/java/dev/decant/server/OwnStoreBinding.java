@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /** A process on Decant's own store. */
 record OwnStoreBinding(StoreClient store, Ports ports, NodeMonitor nodes) implements StoreBinding {
     OwnStoreBinding(StoreClient store, WakeupChannel wakeup) {
-        this(store, StorePorts.of(store, wakeup), new ReportMonitor(store));
+        this(store, notYet(wakeup), new ReportMonitor(store));
     }
 
     /** A placement is nothing without its groups, so {@code decant init} has recorded them all. */
@@ -44,16 +44,20 @@ record OwnStoreBinding(StoreClient store, Ports ports, NodeMonitor nodes) implem
 
     @Override
     public ServerRole server(Settings settings) {
-        return new ServerRole(ports, settings, store);
+        return notYet(settings);
     }
 
     @Override
     public MoverRole mover(Settings settings) {
-        return new MoverRole(ports, settings, store);
+        return notYet(settings);
     }
 
     @Override
     public CompletableFuture<?> close() {
         return Async.done();
+    }
+
+    private static <T> T notYet(Object unused) {
+        throw new IllegalArgumentException("servers and movers do not run on this store yet");
     }
 }

@@ -6,11 +6,13 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Charter;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.wire.process.NettyLoop;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -92,6 +94,10 @@ public final class StoreAdmin implements AutoCloseable {
                                         node,
                                         false,
                                         String.valueOf(Async.cause(failure).getMessage()))));
+    }
+
+    private static String idOf(Charter charter) {
+        return HexFormat.of().toHexDigits(charter.cluster());
     }
 
     @Override

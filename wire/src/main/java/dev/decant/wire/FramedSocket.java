@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import org.jspecify.annotations.Nullable;
 
 /** Either end of a connection, as frames. Whatever goes wrong while it reads ends this connection, and nothing else. */
@@ -144,6 +145,14 @@ abstract class FramedSocket extends ChannelInboundHandlerAdapter {
             }
             onEnd(why);
         }
+    }
+
+    /** With a reset, so that nothing on the way goes on trying to deliver what it has sent. */
+    final void abandon() {
+        if (channel != null && channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        }
+        end("it is not needed");
     }
 
     final void end(Throwable failure) {

@@ -101,7 +101,7 @@ final class NodeLink {
 
     private void dropProbe() {
         if (probe != null) {
-            probe.end("it is not needed");
+            probe.abandon();
             probe = null;
         }
     }

@@ -28,7 +28,7 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** No bytes stand for the end of the stream. */
-    private record DelayedBytes(long sentAt, ByteBuf bytes) {}
+    private record DelayedBytes(long sentAt, long losses, ByteBuf bytes) {}
 
     private final FaultSwitches switches;
     private final AtomicLong allLanes;
@@ -41,6 +41,8 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
     private long held;
     private long lastOpenAt;
     private boolean waking;
+    private boolean wasHeld;
+    private boolean hasDelivered;
 
     @SuppressWarnings("NullAway.Init") // its two ends are given to it before any byte
     DelayedStream(FaultSwitches switches, AtomicLong allLanes, int fromSite, int toSite, int node) {
@@ -68,6 +70,10 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext ctx, Throwable reset) {
+        if (!hasDelivered && !parcels.isEmpty()) {
+            // On a real network the other end would not even know of this connection yet.
+            giveUp();
+        }
         ctx.close();
     }
 
@@ -76,7 +82,7 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
         if (parcels.isEmpty()) {
             lastOpenAt = now;
         }
-        parcels.add(new DelayedBytes(now, bytes));
+        parcels.add(new DelayedBytes(now, switches.losses(), bytes));
         hold(bytes.readableBytes());
         if (!waking) {
             advance();
@@ -87,12 +93,18 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
         waking = true;
         long now = System.nanoTime();
         long wait = LOOK_NANOS;
-        if (!switches.isCut(fromSite, toSite)) {
+        boolean isCut = switches.isCut(fromSite, toSite);
+        if (!parcels.isEmpty()
+                && parcels.peek().losses() != switches.losses()
+                && (wasHeld || isCut || switches.lags(node))) {
+            giveUp();
+        } else if (!isCut) {
             lastOpenAt = now;
             wait = Math.min(wait, deliverSentBefore(now - switches.oneWayNanos(node)));
         } else if (now - lastOpenAt > GIVE_UP_NANOS) {
             giveUp();
         }
+        wasHeld = isCut || switches.lags(node);
         waking = !parcels.isEmpty();
         if (waking) {
             source.eventLoop().schedule(this::advance, Math.max(wait, STEP_NANOS), TimeUnit.NANOSECONDS);
@@ -104,6 +116,7 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
         while (!parcels.isEmpty() && parcels.peek().sentAt() - limit <= 0) {
             ByteBuf bytes = parcels.remove().bytes();
             int size = bytes.readableBytes();
+            hasDelivered = true;
             switches.count(fromSite, toSite, size);
             sink.write(bytes).addListener(size == 0 ? ChannelFutureListener.CLOSE : written -> hold(-size));
         }

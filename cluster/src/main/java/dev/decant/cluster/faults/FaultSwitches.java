@@ -26,7 +26,8 @@ public final class FaultSwitches {
     private static final int LAG = ISOLATED + LoopbackAddresses.MAX_PROCESSES;
     private static final int SKEW = LAG + LoopbackAddresses.MAX_PROCESSES;
     private static final int BYTES = SKEW + LoopbackAddresses.MAX_PROCESSES;
-    private static final int SLOTS = BYTES + PAIRS;
+    private static final int LOSSES = BYTES + PAIRS;
+    private static final int SLOTS = LOSSES + 1;
 
     private final ByteBuffer slots;
 
@@ -58,6 +59,19 @@ public final class FaultSwitches {
 
     boolean isCut(int fromSite, int toSite) {
         return get(CUT + pair(fromSite, toSite)) != 0;
+    }
+
+    /** What a cut or a lag holds at this moment never arrives, and its connections end. */
+    public void loseWhatIsHeld() {
+        SLOT.getAndAdd(slots, LOSSES * Long.BYTES, 1L);
+    }
+
+    long losses() {
+        return get(LOSSES);
+    }
+
+    boolean lags(int node) {
+        return get(LAG + node) != 0;
     }
 
     public void isolate(int process) {

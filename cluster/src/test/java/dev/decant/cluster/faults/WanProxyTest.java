@@ -77,6 +77,22 @@ class WanProxyTest {
     }
 
     @Test
+    void whatIsLostInALagNeverArrives() throws IOException {
+        switches.lag(LoopbackAddresses.process(callee.getLocalAddress().getHostAddress()), Duration.ofMinutes(10));
+        caller.getOutputStream().write(7);
+        callee.setSoTimeout(300);
+        while (true) {
+            switches.loseWhatIsHeld();
+            try {
+                assertThat(callee.getInputStream().read()).isEqualTo(-1);
+                return;
+            } catch (SocketTimeoutException notHeldYet) {
+                // The link had not read the byte yet.
+            }
+        }
+    }
+
+    @Test
     void aOneWayCutLeavesTheOtherWayOpen() throws IOException {
         switches.cut(1, 0);
         callee.getOutputStream().write(1);
