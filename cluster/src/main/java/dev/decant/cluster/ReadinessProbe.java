@@ -18,7 +18,7 @@ record ReadinessProbe(Optional<SSLContext> tls) {
 
     boolean isReady(ClusterProcess member) {
         return switch (member.role()) {
-            case STORAGE -> listens(member.address(), Ring.CQL_PORT);
+            case STORAGE -> member.url() == null ? listens(member.address(), Ring.CQL_PORT) : saysReady(member.url());
             case SERVER -> saysReady(member.address(), ServiceProcess.Kind.SERVER.port(0));
             case MOVER -> saysReady(member.address(), ServiceProcess.Kind.MOVER.port(0));
         };
@@ -34,10 +34,16 @@ record ReadinessProbe(Optional<SSLContext> tls) {
     }
 
     private boolean saysReady(String address, int port) {
-        URI uri = URI.create("%s://%s:%d/readyz".formatted(tls.isPresent() ? "https" : "http", address, port));
+        return saysReady("%s://%s:%d".formatted(tls.isPresent() ? "https" : "http", address, port));
+    }
+
+    private boolean saysReady(String url) {
+        URI uri = URI.create(url + "/readyz");
         try {
             HttpURLConnection call = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-            tls.ifPresent(context -> ((HttpsURLConnection) call).setSSLSocketFactory(context.getSocketFactory()));
+            if (call instanceof HttpsURLConnection secure) {
+ secure.setSSLSocketFactory(tls.orElseThrow().getSocketFactory());
+}
             call.setConnectTimeout(TIMEOUT_MILLIS);
             call.setReadTimeout(TIMEOUT_MILLIS);
             int status = call.getResponseCode();
