@@ -43,7 +43,7 @@ class ArchitectureTest {
             sim          | sim operations mover store protocol
             cluster      | cluster storage client server wire cassandra bulk os mover store protocol
             lab          | lab cluster storage sim client server wire cassandra bulk os operations mover store protocol
-            cli.verb     | cli.verb cli.file cli.terminal client server wire cassandra mover store protocol
+            cli.verb     | cli.verb cli.file cli.terminal client storage server wire cassandra mover store protocol
             cli.file     | cli.file cli.terminal client
             cli.terminal | cli.terminal client
             """)
