@@ -152,7 +152,13 @@ final class SimulatedDisk implements Disk {
     public void reclaim(Column column, byte[] from, byte[] to) {}
 
     @Override
+    public long usedBytes() {
+        return 0;
+    }
+
+    @Override
     public long sizeOf(Column column, byte[] from, byte[] to) {
+        workers.expectOffTheLoop();
         long[] bytes = {0};
         folder.image().scan(column, from, to, (key, value) -> {
             bytes[0] += key.length + value.length;

@@ -22,7 +22,7 @@ import org.rocksdb.Status;
 
 /** The keys of a column from {@code from} up to, and without, {@code to}. */
 record KeyRange(Column column, byte[] from, byte[] to) {
-    private static final long SAMPLE_BYTES = 2 << 20;
+    private static final long SAMPLE_BYTES = 1 << 20;
 
     boolean isEmpty() {
         return Arrays.compareUnsigned(from, to) >= 0;

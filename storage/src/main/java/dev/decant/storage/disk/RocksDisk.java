@@ -34,6 +34,7 @@ final class RocksDisk implements Disk {
     private final FileWatch watch;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
+    private volatile long usedBytes;
 
     /** @param hasTables false for a replica of the catalog */
     RocksDisk(Database database, Proof proof, DiskThreads threads, DiskActivity activity, boolean hasTables)
@@ -152,6 +153,18 @@ final class RocksDisk implements Disk {
     @Override
     public long sizeOf(Column column, byte[] from, byte[] to) {
         return new KeyRange(column, from, to).bytesBeforeCompression(database);
+    }
+
+    @Override
+    public long usedBytes() {
+        return usedBytes;
+    }
+
+    /** Sets {@link #usedBytes}. The write buffers stand for the write-ahead log, which has the same rows. */
+    long measure() {
+        usedBytes = database.use(rocks -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+                + rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables"));
+        return usedBytes;
     }
 
     @Override

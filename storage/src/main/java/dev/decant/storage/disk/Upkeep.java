@@ -116,10 +116,7 @@ final class Upkeep implements AutoCloseable {
         AtomicLong used = new AtomicLong();
         forEachDisk(disk -> {
             disk.watch().look(false);
-            // The write buffers stand for the write-ahead log, which has the same rows.
-            used.addAndGet(disk.database()
-                    .use(rocks -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size")
-                            + rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables")));
+            used.addAndGet(disk.measure());
         });
         space = new Disks.Space(used.get(), dataFolder.getUsableSpace());
     }

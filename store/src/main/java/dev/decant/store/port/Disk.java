@@ -34,7 +34,10 @@ public interface Disk {
 
     DiskSnapshot snapshot();
 
-    /** Builds a file for {@link Column#ROWS} of entries in ascending order. It blocks, so it belongs inside {@link Workers}. */
+    /**
+     * Builds a file for {@link Column#ROWS} of entries in ascending order. It blocks, so it belongs inside {@link Workers}.
+     * On a disk that is nearly full it may refuse, with {@code Unavailable}.
+     */
     StagedFile stage(List<Entry> entries);
 
     /** Like a write that puts all of the files' entries: <em>they replace what their keys had</em>. The files do not overlap. */
@@ -43,8 +46,11 @@ public interface Disk {
     /** Gives back, soon and within the budget, the space of a range whose deletion has completed. */
     void reclaim(Column column, byte[] from, byte[] to);
 
-    /** About how many bytes the range holds, before compression, at a cost that does not grow with them. */
+    /** About how many bytes the range holds, before compression. It reads a sample, so it belongs inside {@link Workers}. */
     long sizeOf(Column column, byte[] from, byte[] to);
+
+    /** What its files take, as of a few seconds ago. */
+    long usedBytes();
 
     /**
      * Keeps a note of at most 128 bytes in the machine's memory, where it outlives this process but not a reboot, in place

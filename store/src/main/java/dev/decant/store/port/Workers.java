@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /**
  * A node's threads beside its loop, and its budget for background work. Work that runs here may use snapshots, {@link
- * Disk#stage} and values that never change, and nothing else. What it throws fails its future.
+ * Disk#stage}, {@link Disk#sizeOf} and values that never change, and nothing else. What it throws fails its future.
  */
 public interface Workers {
     /** For what a client, a stream or a join waits for. It is not paced, and goes on during a hold. */

@@ -56,8 +56,11 @@ final class GuardedDisk {
         whileOpen(() -> disk.reclaim(Disk.Column.ROWS, span.from(), span.to()));
     }
 
+    long usedBytes() {
+        return disk.usedBytes();
+    }
+
     long sizeOf(Layout.Span span) {
-        requireOpen();
         return blocking(() -> disk.sizeOf(Disk.Column.ROWS, span.from(), span.to()));
     }
 

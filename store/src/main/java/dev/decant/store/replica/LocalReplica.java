@@ -43,7 +43,10 @@ public interface LocalReplica {
     LogVector lastLogged(Shard shard);
 
     /** About how many bytes the shard's rows have, before compression, at a cost that does not grow with them. */
-    long sizeOf(Shard shard);
+    CompletableFuture<Long> sizeOf(Shard shard);
+
+    /** What it takes of the disk. */
+    long usedBytes();
 
     /** Done once its vector covers that one. It hurries its streams, and fails once its patience has run out. */
     CompletableFuture<Void> cover(LogVector wanted, Duration patience);

@@ -129,8 +129,16 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public long sizeOf(Shard shard) {
-        return Layout.spans(shard).stream().mapToLong(core.disk()::sizeOf).sum();
+    public CompletableFuture<Long> sizeOf(Shard shard) {
+        return core.workers()
+                .now(() -> Layout.spans(shard).stream()
+                        .mapToLong(core.disk()::sizeOf)
+                        .sum());
+    }
+
+    @Override
+    public long usedBytes() {
+        return core.disk().usedBytes();
     }
 
     @Override

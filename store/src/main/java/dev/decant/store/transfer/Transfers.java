@@ -13,7 +13,6 @@ import dev.decant.store.format.Lineage;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
-import dev.decant.store.port.Disks;
 import dev.decant.store.port.NodePorts;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.Quorums;
@@ -26,6 +25,7 @@ import dev.decant.store.transfer.TransferCalls.Held;
 import dev.decant.store.transfer.TransferCalls.Inventory;
 import dev.decant.store.transfer.TransferCalls.Outcome;
 import dev.decant.store.transfer.TransferCalls.Usage;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -116,11 +116,7 @@ public final class Transfers implements ShardCopier {
                 TransferCalls.RECORDS,
                 ask -> new ReplicaCalls.Marks(
                         run.vector(), ask.shards().stream().map(run::shard).toList()));
-        answer(
-                handlers,
-                TransferCalls.SIZES,
-                ask -> new TransferCalls.Sizes(
-                        ask.shards().stream().map(run::sizeOf).toList()));
+        handlers.on(TransferCalls.SIZES, (site, ask) -> sizesOf(run, ask.shards()));
         answer(handlers, TransferCalls.INVENTORY, ask -> inventory(run, ask));
     }
 
@@ -164,23 +160,21 @@ public final class Transfers implements ShardCopier {
         return new Inventory(run.vector(), held, held.size() == SHARDS_PER_PAGE);
     }
 
-    /** The disk knows only the sum, which is dealt out by the groups' sizes before compression. */
+    /** One after another, so that streams find the workers free. */
+    private static CompletableFuture<TransferCalls.Sizes> sizesOf(LocalReplica run, List<Shard> shards) {
+        List<Long> sizes = new ArrayList<>();
+        return Async.repeatWhile(
+                        () -> sizes.size() < shards.size(),
+                        () -> run.sizeOf(shards.get(sizes.size())).thenAccept(sizes::add))
+                .thenApply(done -> new TransferCalls.Sizes(sizes));
+    }
+
     private Usage usageOf(List<Long> groups) {
         Set<Long> asked = new HashSet<>(groups);
-        long theirs = 0;
-        long all = 0;
-        for (LocalReplica run : runs.values()) {
-            if (run.isOpen()) {
-                long size = 1
-                        + run.shards().stream()
-                                .filter(it -> it.state() != ShardState.PURGED)
-                                .mapToLong(it -> run.sizeOf(it.shard()))
-                                .sum();
-                theirs += asked.contains(run.self().id().group()) ? size : 0;
-                all += size;
-            }
-        }
-        Disks.Space space = ports.disks().space();
-        return new Usage((long) ((double) space.usedBytes() * theirs / Math.max(1, all)), space.freeBytes());
+        long used = runs.values().stream()
+                .filter(run -> run.isOpen() && asked.contains(run.self().id().group()))
+                .mapToLong(LocalReplica::usedBytes)
+                .sum();
+        return new Usage(used, ports.disks().space().freeBytes());
     }
 }
