@@ -78,7 +78,7 @@ public interface StoreLimits {
 
     /** Pieces of fills that wait are gathered into one file until it has this many bytes. */
     default int gatheredBytes() {
-        return 4 << 20;
+        return 16 << 20;
     }
 
     /** Files that one replica builds at once, at each pace. */

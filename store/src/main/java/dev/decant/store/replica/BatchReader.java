@@ -21,7 +21,7 @@ import java.util.Set;
 final class BatchReader {
     private record Source(Shard shard, Origin origin) {}
 
-    private record Gathered(Map<Key, Row> rows, Map<Key, RowHead> heads) {}
+    private record Gathered(Map<Key, Row> rows, Map<Key, List<RowHead>> heads) {}
 
     private final Snapshot snapshot;
     private final LogVector since;
@@ -59,7 +59,10 @@ final class BatchReader {
         }
         List<Changes> changes = new ArrayList<>();
         gathered.forEach((source, it) -> changes.add(new Changes(
-                source.shard, source.origin, List.copyOf(it.rows.values()), List.copyOf(it.heads.values()))));
+                source.shard,
+                source.origin,
+                List.copyOf(it.rows.values()),
+                it.heads.values().stream().flatMap(List::stream).toList())));
         return new Batch(
                 since,
                 snapshot.vector(),
@@ -98,7 +101,12 @@ final class BatchReader {
                 gathered.computeIfAbsent(source, it -> new Gathered(new LinkedHashMap<>(), new LinkedHashMap<>()));
         room -= Rows.weight(head.key());
         if (!withRows.equals(Optional.of(source.origin))) {
-            into.heads.put(head.key(), head);
+            // The logs are not read in the order in which they were written, so a key's later entry may be the older.
+            List<RowHead> heads = into.heads.computeIfAbsent(head.key(), key -> new ArrayList<>(1));
+            if (heads.stream().noneMatch(it -> it.covers(head))) {
+                heads.removeIf(head::covers);
+                heads.add(head);
+            }
         } else if (!into.rows.containsKey(head.key())) {
             snapshot.get(source.shard, head.key()).ifPresent(row -> {
                 into.rows.put(row.key(), row);

@@ -105,6 +105,10 @@ final class GuardedDisk {
         return report(new DiskFailure(DiskFailure.Kind.DAMAGED, what, null));
     }
 
+    void giveUp(Throwable cause) {
+        onFailure.accept(new DiskFailure(DiskFailure.Kind.PASSING, cause.toString(), cause));
+    }
+
     void requireOpen() {
         if (!open) {
             throw closed();
@@ -155,7 +159,7 @@ final class GuardedDisk {
                 onFailure.accept(known);
             } else if (isWrite) {
                 // The disk may have the write, so what is in memory can no longer be trusted to match it.
-                onFailure.accept(new DiskFailure(DiskFailure.Kind.PASSING, cause.toString(), cause));
+                giveUp(cause);
             }
             throw refusal(cause);
         });

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -45,7 +46,7 @@ final class Links {
             return core.peers().call(to, call, request, core.limits().callTimeout());
         }
         CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
-        Futures.relay(patiently(to, call, request, answer::isDone), answer);
+        Futures.relay(patiently(to, call, request, body -> answer.isDone()), answer);
         core.after(
                 core.limits().streamSilence(),
                 () -> ifOvertaken(
@@ -72,11 +73,11 @@ final class Links {
 
     /** A call with the longest timeout. An answer that comes after it was given up shows that the link needs more slack. */
     <Q extends Record, A extends Record> CompletableFuture<Answer<A>> patiently(
-            Holder to, Call<Q, A> call, Q request, BooleanSupplier isGivenUp) {
+            Holder to, Call<Q, A> call, Q request, Predicate<A> isGivenUp) {
         return core.peers()
                 .call(to, call, request, core.limits().longestRoundTrip())
                 .thenApply(answer -> {
-                    prober(to).answered(isGivenUp.getAsBoolean());
+                    prober(to).answered(isGivenUp.test(answer.body()));
                     return answer;
                 });
     }

@@ -9,7 +9,6 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
-import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayList;
@@ -38,6 +37,8 @@ import java.util.stream.Stream;
 final class Load {
     private static final int ATTEMPTS = 3;
     private static final Comparator<Row> BY_KEY = Comparator.comparing(Row::key);
+
+    private record Sorted(List<Piece> absent, List<Piece> rest) {}
 
     private record Built(List<Disk.StagedFile> files, List<Piece> rest) {}
 
@@ -108,10 +109,12 @@ final class Load {
         }
         isSpoiled = false;
         Set<Place> leftOut = new HashSet<>(contested);
-        DiskSnapshot snapshot = core.disk().snapshot();
+
         CompletableFuture<Void> known = core.queue().submit(commit -> open.forEach(it -> commit.know(it.shard())));
-        return work(() -> build(new RowView(snapshot, core.disk()::damaged), open, leftOut))
-                .whenComplete((built, failure) -> snapshot.close())
+        // The look is not paced, since a snapshot that waited out a hold would keep purged rows on the disk.
+        return core.reader()
+                .atOneMoment(view -> sortOut(view, open, leftOut))
+                .thenCompose(sorted -> work(() -> build(sorted)))
                 .thenCompose(built -> known.thenCompose(ignored -> core.queue().betweenSyncs(() -> ingest(built, open)))
                         .whenComplete((isIn, failure) -> {
                             if (failure == null ? !isIn : core.isOpen()) {
@@ -161,25 +164,34 @@ final class Load {
     }
 
     /** It blocks. */
-    private Built build(RowView disk, List<Piece> pieces, Set<Place> leftOut) {
-        List<Disk.Entry> entries = new ArrayList<>();
+    private static Sorted sortOut(RowView disk, List<Piece> pieces, Set<Place> leftOut) {
+        List<Piece> absent = new ArrayList<>();
         List<Piece> rest = new ArrayList<>();
         for (Piece piece : pieces) {
             Shard shard = piece.shard();
             Map<Key, RowHead> had = headsAmong(disk, piece);
+            List<Row> fresh = new ArrayList<>();
             List<Row> singles = new ArrayList<>();
             for (Row row : piece.rows()) {
                 RowHead old = had.isEmpty() ? null : had.get(row.key());
                 if (old == null && (leftOut.isEmpty() || !leftOut.contains(new Place(shard, row.key())))) {
-                    add(entries, shard, row);
+                    fresh.add(row);
                 } else if (old == null || !old.covers(row.head())) {
                     singles.add(row);
                 }
             }
+            absent.add(new Piece(shard, fresh));
             rest.add(new Piece(shard, singles));
         }
+        return new Sorted(absent, rest);
+    }
+
+    /** It blocks. */
+    private Built build(Sorted sorted) {
+        List<Disk.Entry> entries = new ArrayList<>();
+        sorted.absent.forEach(piece -> piece.rows().forEach(row -> add(entries, piece.shard(), row)));
         entries.sort(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned));
-        return new Built(stage(entries), rest);
+        return new Built(stage(entries), sorted.rest);
     }
 
     private static Map<Key, RowHead> headsAmong(RowView disk, Piece piece) {

@@ -71,7 +71,7 @@ final class Loader {
         StoreLimits limits = core.limits();
         while (!line.waiting.isEmpty()
                 && (line.running == 0
-                        || (line.running < limits.filesAtOnce() && line.bytes >= limits.gatheredBytes()))) {
+                        || (line.running < limits.filesAtOnce() && line.bytes >= limits.gatheredBytes() / 2))) {
             List<Request> gathered = new ArrayList<>();
             long bytes = 0;
             while (!line.waiting.isEmpty() && bytes < limits.gatheredBytes()) {

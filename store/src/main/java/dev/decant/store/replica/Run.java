@@ -39,7 +39,7 @@ final class Run implements LocalReplica {
         loader = new Loader(core);
         links = new Links(core);
         follower = new Follower(core, links, coverage);
-        subscriptions = new Subscriptions(core, links, follower, this::heardNeighbour);
+        subscriptions = new Subscriptions(core, links, follower, this::heardNeighbour, this::tellNeighbours);
         fills = new MissedFills(core, links, loader, this, () -> !subscriptions.hearsAllNeighbours());
         sender = new StreamSender(
                 core,
@@ -67,7 +67,17 @@ final class Run implements LocalReplica {
     void start() {
         trimmer.start();
         // Streams beside the first attempt would only fetch the same rows twice more.
-        vote.joinIfNeeded().thenRun(() -> subscriptions.start(() -> sender.wake(true)));
+        vote.joinIfNeeded().thenRun(() -> core.after(Duration.ZERO, this::watchRoster));
+    }
+
+    private void watchRoster() {
+        core.after(core.limits().streamSilence(), this::watchRoster);
+        vote.resignIfReplaced();
+        subscriptions.review();
+    }
+
+    private void tellNeighbours() {
+        sender.wake(true);
     }
 
     /** Fails all who wait, once the disk has closed. */

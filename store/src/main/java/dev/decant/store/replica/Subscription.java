@@ -4,6 +4,7 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.port.StoreLimits;
@@ -14,8 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +162,11 @@ final class Subscription {
 
         CompletableFuture<Answer<Pulled>> pull(PeerCalls.Pull pull) {
             return core.isFar(site)
-                    ? links.patiently(source, PeerCalls.PULL, pull, this::isOver)
+                    ? links.patiently(
+                            source,
+                            PeerCalls.PULL,
+                            pull,
+                            late -> isOver() && late.number() == expected && doubted == expected)
                     : core.peers()
                             .call(
                                     source,
@@ -230,29 +233,42 @@ final class Subscription {
             if (isOver()) {
                 return;
             }
-            Duration allowed = silence.plus(core.limits().probeEvery());
-            Duration left = allowed.minusNanos(core.nanos() - heardAt);
-            if (left.compareTo(Duration.ZERO) <= 0) {
-                left = allowed;
-                if (unanswered > 0 && doubted != expected) {
-                    doubt();
-                }
+            long slack = core.limits().probeEvery().toNanos();
+            long usual = core.limits().streamSilence().toNanos() + slack;
+            long left = silence.toNanos() + slack - (core.nanos() - heardAt);
+            if (left <= 0 && unanswered > 0 && doubted != expected) {
+                doubt();
             }
-            core.after(left, this::watch);
+            if (core.isFar(site) && roundTripNanos > 2 * slack) {
+                // If the lag has ended, the batches that are still on their slow way must not hold up the later ones.
+                core.peers()
+                        .call(
+                                source,
+                                PeerCalls.PING,
+                                Call.NOTHING,
+                                core.limits().probeEvery())
+                        .thenRun(() -> beginAnew(source));
+            }
+            core.after(Duration.ofNanos(left <= 0 ? usual : Math.min(left, usual)), this::watch);
+        }
+
+        void beginAnew(Holder with) {
+            if (!isOver()) {
+                core.record(
+                        Event.STREAM_BEGUN_ANEW,
+                        "a probe has overtaken the stream from " + source.node().name());
+                turn = Math.max(0, sources.get().indexOf(with));
+                roundTripNanos = 0;
+                start();
+            }
         }
 
         void doubt() {
             long awaited = expected;
             doubted = awaited;
-            BooleanSupplier isSilent = () -> !isOver() && expected == awaited;
-            Consumer<Holder> beginAnew = with -> {
-                core.record(Event.STREAM_BEGUN_ANEW, source.node().name() + " fell silent");
-                turn = Math.max(0, sources.get().indexOf(with));
-                roundTripNanos = 0;
-                start();
-            };
+
             setFlows(false);
-            links.ifOvertaken(source, isSilent, beginAnew);
+            links.ifOvertaken(source, () -> !isOver() && expected == awaited, this::beginAnew);
         }
 
         @Nullable

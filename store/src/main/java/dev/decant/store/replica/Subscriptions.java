@@ -27,25 +27,23 @@ final class Subscriptions implements Subscription.Owner {
     private final Consumer<Answer<PeerCalls.Pulled>> onNeighboursBatch;
     private final Map<ReplicaId, Subscription> near = new TreeMap<>();
     private final Map<String, Subscription> far = new TreeMap<>();
-    private Runnable onHearing = () -> {};
+    private final Runnable onHearing;
     private List<String> hears = List.of();
-    private boolean isStarted;
+
     private boolean isReviewDue;
 
-    Subscriptions(Core core, Links links, Follower follower, Consumer<Answer<PeerCalls.Pulled>> onNeighboursBatch) {
+    /** @param onHearing is told whenever {@link #hears} changes */
+    Subscriptions(
+            Core core,
+            Links links,
+            Follower follower,
+            Consumer<Answer<PeerCalls.Pulled>> onNeighboursBatch,
+            Runnable onHearing) {
+        this.onHearing = onHearing;
         this.core = core;
         this.links = links;
         this.follower = follower;
         this.onNeighboursBatch = onNeighboursBatch;
-    }
-
-    /** @param listener is told whenever {@link #hears} changes */
-    void start(Runnable listener) {
-        if (!isStarted && core.isOpen()) {
-            isStarted = true;
-            onHearing = listener;
-            reviewRegularly();
-        }
     }
 
     /** The sites whose writes reach this replica by its own streams. */
@@ -57,13 +55,7 @@ final class Subscriptions implements Subscription.Owner {
         return near.values().stream().allMatch(Subscription::flows);
     }
 
-    /** Nothing tells of a change of the roster. */
-    private void reviewRegularly() {
-        core.after(core.limits().streamSilence(), this::reviewRegularly);
-        review();
-    }
-
-    private void review() {
+    void review() {
         Group group = core.roster().group();
         boolean isReplaced = group.isSuperseded(core.self().id());
         String home = core.self().site();

@@ -22,6 +22,8 @@ final class Vote {
     /** What the disk keeps in the machine's memory, beside its count of syncs. */
     record Note(@Tag(1) Term term, @Tag(2) boolean voting) {}
 
+    private static final byte[] NOT_VOTING = Tagged.encode(new Note(Term.NONE, false));
+
     private final Core core;
     private final long run;
     private final Supplier<Join> joins;
@@ -53,7 +55,7 @@ final class Vote {
     }
 
     private CompletableFuture<Void> takeTerm(long log) {
-        core.disk().vouch(Tagged.encode(new Note(Term.NONE, false)));
+        core.disk().vouch(NOT_VOTING);
         long tie = core.loop().random().nextLong(Long.MAX_VALUE);
         return core.queue().submit(commit -> commit.takeTerm(core.self().id(), tie, log));
     }
@@ -94,6 +96,13 @@ final class Vote {
     private boolean hasSuccessor() {
         return latestOfOwnSeat().rank() > core.self().id().rank()
                 || core.roster().group().isSuperseded(core.self().id());
+    }
+
+    void resignIfReplaced() {
+        if (isVoting() && hasSuccessor()) {
+            joinedIn = Term.NONE;
+            core.disk().vouch(NOT_VOTING);
+        }
     }
 
     Voice voice() {

@@ -173,7 +173,10 @@ final class WriteQueue {
             isBusy = true;
             Async.call(this::takeTurn).whenComplete((ignored, failure) -> {
                 if (failure != null) {
+                    // The pending rows have changes that the disk may lack, so nothing more may be merged into them.
                     PeriodicTask.reportIfBug(context.ports().events(), "", failure);
+                    disk.giveUp(Async.cause(failure));
+                    return;
                 }
                 isBusy = false;
                 pump();

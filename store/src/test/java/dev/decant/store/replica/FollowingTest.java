@@ -1,0 +1,191 @@
+package dev.decant.store.replica;
+
+import static dev.decant.store.replica.TestGroup.SHARD;
+import static dev.decant.store.replica.TestGroup.SOON;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.replica.LocalReplica.Piece;
+import dev.decant.store.replica.TestGroup.Node;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** All times are the test's own. */
+class FollowingTest {
+    private TestGroup group = new TestGroup(1, 3, 3, StoreLimits.STANDARD);
+
+    @AfterEach
+    void nothingWasABug() {
+        assertThat(group.bugs).isEmpty();
+    }
+
+    private Row writeOnlyTo(int node) {
+        Row row = group.row("k" + group.loop.random.nextInt(), 10);
+        group.loop.await(group.node(node).run().write(SHARD, List.of(row), true));
+        return row;
+    }
+
+    @Test
+    void whatOneReplicaHasReachesAllAndThenTheStreamsRest() {
+        IntStream.range(0, 9).forEach(node -> group.awaitEverywhere(writeOnlyTo(node), ofMillis(400)));
+        group.loop.pass(ofSeconds(2));
+        assertThat(group.nodes)
+                .extracting(it -> it.run().vector())
+                .containsOnly(group.node(0).run().vector());
+
+        group.calls = 0;
+        group.nodes.forEach(it -> it.disk.syncs = 0);
+        group.loop.pass(ofSeconds(100));
+        assertThat(group.nodes).allMatch(it -> it.disk.syncs == 0);
+        assertThat(group.calls)
+                .as("18 streams within sites and 6 between, every 2 s")
+                .isLessThanOrEqualTo(24 * 51);
+    }
+
+    @Test
+    void ofAKeyInSeveralLogsTheNewestEntryCounts() {
+        for (int seed = 0; seed < 8; seed++) {
+            group = new TestGroup(seed, 1, 1, StoreLimits.STANDARD);
+            Node node = group.node(0);
+            group.loop.await(group.write("site0", List.of(group.row("k", 1))));
+            node.losePower();
+            node.start();
+            group.awaitVotes(SOON);
+            Row newer = group.row("k", 1);
+            group.loop.await(group.write("site0", List.of(newer)));
+            Snapshot snapshot = (Snapshot) group.loop.await(node.run().snapshot());
+            PeerCalls.Batch batch = new BatchReader(snapshot, LogVector.EMPTY, Optional.empty(), 1000).read();
+            assertThat(batch.changes()).flatExtracting(PeerCalls.Changes::heads).containsExactly(newer.head());
+        }
+    }
+
+    @Test
+    void aDocumentEntersEachSiteOnce() {
+        group.loop.pass(ofSeconds(5));
+        group.farBytes = 0;
+        for (Row row : group.rows("k", 200, 10_000)) {
+            group.loop.await(group.write("site" + row.micros() % 3, List.of(row)));
+            group.loop.pass(ofMillis(10));
+        }
+        group.loop.pass(SOON);
+        assertThat(group.farBytes).isBetween(4_000_000L, 4_400_000L);
+    }
+
+    @Test
+    void anyOneReplicaOfEachSiteMayDieOrFallSilent() {
+        for (int choice = 0; choice < 18; choice++) {
+            group = new TestGroup(choice, 2, 3, StoreLimits.STANDARD);
+            group.loop.pass(ofSeconds(5));
+            boolean dies = choice < 9;
+            for (Node node : List.of(group.node(choice % 3), group.node(3 + choice / 3 % 3))) {
+                node.isSilent = !dies;
+                node.kill();
+            }
+            group.awaitEverywhere(writeOnlyTo((choice + 1) % 3), dies ? SOON : ofSeconds(8));
+        }
+    }
+
+    @Test
+    void streamsResumeWithinSecondsOfALongCut() {
+        group.loop.pass(ofSeconds(5));
+        group.isCut = true;
+        Row row = writeOnlyTo(0);
+        group.loop.pass(ofMinutes(10));
+        group.isCut = false;
+        group.awaitEverywhere(row, ofSeconds(3));
+    }
+
+    @Test
+    void streamsKeepUpAtTenMinutesOfLagAndAreQuickOnceItEnds() {
+        group.loop.pass(ofSeconds(5));
+        group.lag = ofMinutes(10);
+        group.awaitEverywhere(writeOnlyTo(0), ofMinutes(31));
+        group.loop.pass(ofMinutes(60));
+        for (int i = 0; i < 10; i++) {
+            group.awaitEverywhere(writeOnlyTo(i % 9), ofMinutes(12));
+        }
+        group.lag = ofMillis(20);
+        group.awaitEverywhere(writeOnlyTo(0), ofSeconds(6));
+    }
+
+    @Test
+    void nothingOfAnotherSiteIsAppliedWhileItMayBeRetired() {
+        List<Node> deaf = group.nodes.subList(0, 3);
+        deaf.forEach(it -> it.hearsOthers = false);
+        Row row = writeOnlyTo(3);
+        group.loop.pass(ofSeconds(20));
+        assertThat(deaf).noneMatch(it -> it.has(SHARD, row));
+        deaf.forEach(it -> it.hearsOthers = true);
+        group.awaitEverywhere(row, ofSeconds(2));
+    }
+
+    @Test
+    void aTrimmedLogIsMadeUpForByAComparisonAndItsSealsStillTravel() {
+        group = new TestGroup(1, 2, 3, new TinyLimits(600));
+        Shard sealed = TestGroup.shard(2);
+        List<Row> filled = group.rows("filled", 5, 10);
+        group.isCut = true;
+        group.loop.await(Async.map(
+                group.nodes.subList(0, 3), it -> it.run().load(List.of(new Piece(SHARD, filled)), Optional.empty())));
+        group.loop.await(group.node(0).run().seal(sealed));
+        group.loop.pass(SOON);
+        List<Row> rows = Stream.generate(() -> writeOnlyTo(0)).limit(30).toList();
+        group.loop.pass(ofSeconds(5));
+        assertThat(group.node(0).disk.column(Disk.Column.LOG)).hasSizeLessThan(8);
+
+        group.isCut = false;
+        group.loop.await(group.node(3).run().cover(group.node(0).run().vector(), ofSeconds(10)));
+        assertThat(rows).allMatch(it -> group.node(3).has(SHARD, it));
+        assertThat(filled).noneMatch(it -> group.node(3).has(SHARD, it));
+        assertThat(group.node(3).run().shard(sealed).state()).isEqualTo(ShardState.SEALED);
+        assertThat(group.events).contains(Event.SHARD_COMPARED);
+    }
+
+    @Test
+    void oldEntriesGoOnlyOnceEverySiteHasThem() {
+        group = new TestGroup(1, 2, 3, new StoreLimits() {
+            @Override
+            public Duration logLasts() {
+                return ofSeconds(16);
+            }
+        });
+        group.nodes.subList(3, 6).forEach(it -> it.hearsOthers = false);
+        writeOnlyTo(0);
+        group.loop.pass(ofMinutes(1));
+        assertThat(group.node(0).disk.column(Disk.Column.LOG)).isNotEmpty();
+        group.nodes.forEach(it -> it.hearsOthers = true);
+        group.loop.pass(ofSeconds(5));
+        assertThat(group.node(0).disk.column(Disk.Column.LOG)).isEmpty();
+        assertThat(group.node(3).disk.column(Disk.Column.LOG)).isNotEmpty();
+        assertThat(group.events).doesNotContain(Event.SHARD_COMPARED);
+    }
+
+    @Test
+    void aMissedFillIsCopiedWithinTheSiteAfterAGrace() {
+        Shard shard = TestGroup.shard(2);
+        Lineage lineage = Lineage.NONE.raise(SHARD.storage(), LogVector.of(1, 1));
+        group.loop.await(group.node(0).run().markFilled(shard, "t", lineage));
+        group.loop.pass(ofSeconds(3));
+        assertThat(group.events).doesNotContain(Event.FILL_COPIED);
+        group.loop.pass(ofSeconds(5));
+        assertThat(group.nodes.subList(0, 3))
+                .allMatch(it -> it.run().shard(shard).lineage().equals(lineage));
+        assertThat(group.node(3).run().shard(shard).state()).isEqualTo(ShardState.UNFILLED);
+    }
+}

@@ -1,0 +1,214 @@
+package dev.decant.store.replica;
+
+import static dev.decant.store.replica.TestGroup.SHARD;
+import static dev.decant.store.replica.TestGroup.SOON;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.format.Term;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.replica.TestGroup.Node;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class JoiningTest {
+    private final TestGroup group = new TestGroup(1, 2, 3, StoreLimits.STANDARD);
+    private final TestLoop loop = group.loop;
+    private final Node a = group.node(0);
+    private final Node b = group.node(1);
+    private final Node c = group.node(2);
+
+    @AfterEach
+    void nothingWasABug() {
+        assertThat(group.bugs).isEmpty();
+    }
+
+    @Test
+    void aKilledReplicaVotesAtOnceButARebootedOneNeedsBothNeighbours() {
+        b.kill();
+        a.kill();
+        a.start();
+        loop.until(a::votes, ofMillis(10));
+
+        a.losePower();
+        a.start();
+        loop.pass(ofSeconds(30));
+        assertThat(a.replica.waitingFor()).contains("catching up", "n1");
+        a.kill();
+        a.start();
+        loop.pass(ofSeconds(30));
+        assertThat(a.votes()).isFalse();
+        b.start();
+        group.awaitVotes(ofSeconds(2));
+    }
+
+    @Test
+    void aReturnCostsWhatWasMissed() {
+        loop.await(group.write("site0", group.rows("old", 1000, 1000)));
+        loop.pass(ofSeconds(5));
+        a.losePower();
+        List<Row> missed = group.rows("new", 10, 1000);
+        loop.await(group.write("site0", missed));
+        loop.pass(ofSeconds(5));
+        group.nodes.forEach(it -> it.disk.rowBytesRead = 0);
+        a.start();
+        loop.until(a::votes, ofMillis(100));
+        assertThat(missed).allMatch(it -> a.has(SHARD, it));
+        loop.pass(ofSeconds(5));
+        assertThat(group.nodes.stream().mapToLong(it -> it.disk.rowBytesRead).sum())
+                .isLessThan(50_000);
+    }
+
+    @Test
+    void anEmptiedReplicaGoesAboveItsEarlierTerms() {
+        for (int i = 0; i < 3; i++) {
+            Term before = a.run().voice().term();
+            a.loseDisk();
+            a.start();
+            group.awaitVotes(SOON);
+            assertThat(a.run().voice().term()).isGreaterThan(before);
+            assertThat(a.run().shard(SHARD).state()).isEqualTo(ShardState.FILLED);
+        }
+    }
+
+    @Test
+    void twoEmptiedReplicasWaitForTheOtherSite() {
+        c.kill();
+        Row row = group.row("k", 5);
+        loop.await(group.write("site0", List.of(row)));
+        group.awaitEverywhere(row, SOON);
+        group.isCut = true;
+        a.loseDisk();
+        b.loseDisk();
+        List.of(a, b, c).forEach(Node::start);
+        loop.pass(ofMinutes(3));
+        assertThat(List.of(a, b)).allMatch(it -> it.replica.waitingFor().contains("site1"));
+        group.isCut = false;
+        loop.until(a::votes, ofSeconds(4));
+        assertThat(a.has(SHARD, row)).isTrue();
+    }
+
+    @Test
+    void anOperatorsWordForOneOfThemLetsBothGoOnAfterTheLease() {
+        group.isCut = true;
+        a.shut = ofSeconds(10);
+        List.of(a, b).forEach(Node::losePower);
+        List.of(a, b).forEach(Node::start);
+        loop.pass(ofSeconds(20));
+        a.goesOn = true;
+        loop.pass(ofSeconds(9));
+        assertThat(a.replica.waitingFor()).contains("lease");
+        assertThat(b.votes()).isFalse();
+        group.awaitVotes(ofSeconds(5));
+    }
+
+    @Test
+    void aSuccessorBeginsOnlyWhileBothNeighboursVote() {
+        Row row = group.row("k", 5);
+        c.kill();
+        Node successor = group.name(new ReplicaId(TestGroup.ID, "site0", 0, 5));
+        successor.start();
+        loop.pass(ofSeconds(20));
+        loop.await(group.write("site0", List.of(row)));
+        assertThat(successor.votes()).isFalse();
+
+        c.start();
+        loop.until(successor::votes, ofSeconds(2));
+        assertThat(successor.has(SHARD, row)).isTrue();
+        assertThat(successor.group().isSuperseded(a.self.id())).isTrue();
+        loop.pass(ofSeconds(3));
+        assertThat(a.replica.waitingFor()).contains("taken its place");
+    }
+
+    @Test
+    void aDamagedReplicaIsSetAsideAndRebuilt() {
+        List<Row> rows = group.rows("k", 5, 5);
+        loop.await(group.write("site0", rows));
+        a.disk.fault = Optional.of(DiskFailure.Kind.DAMAGED);
+        loop.await(group.write("site0", group.rows("more", 1, 5)));
+        loop.until(() -> a.disk.setAside == 1 && a.votes(), SOON);
+        assertThat(rows).allMatch(it -> a.has(SHARD, it));
+    }
+
+    /** At most one disk of a site lacks anything at a time, so every acknowledged write is owed. */
+    @Property(seed = "1", tries = 25)
+    void noQuorumEverLacksAnAcknowledgedWrite(@ForAll long seed) {
+        TestGroup storm = new TestGroup(seed, 2, 3, new TinyLimits(seed % 2 == 0 ? 500 : 1 << 20));
+        Random random = storm.loop.random;
+        List<Node> here = storm.nodes.subList(0, 3);
+        List<Row> acknowledged = new ArrayList<>();
+        Node forgetful = here.get(0);
+        var oldDisk = forgetful.disk.copy();
+        for (int step = 0; step < 80; step++) {
+            Row row = storm.row("k" + random.nextInt(30), random.nextInt(90));
+            storm.write("site0", List.of(row)).thenRun(() -> acknowledged.add(row));
+            Node node = storm.node(random.nextInt(4));
+            switch (random.nextInt(12)) {
+                case 0 -> node.kill();
+                case 1 -> node.losePower();
+                case 2 -> node.isSilent = true;
+                case 3 -> storm.isCut = true;
+                case 4 -> {
+                    forgetful.losePower();
+                    forgetful.disk.columns = oldDisk;
+                    oldDisk = new EnumMap<>(Disk.Column.class);
+                }
+                case 5 -> {
+                    forgetful = forgetful.votes() ? here.get(random.nextInt(3)) : forgetful;
+                    oldDisk = forgetful.disk.copy();
+                }
+                case 6, 7, 8 -> heal(storm);
+                default -> {}
+            }
+            CompletableFuture<Void> rested = Async.sleep(storm.loop.of(() -> true), ofMillis(1L << random.nextInt(13)));
+            storm.loop.until(
+                    () -> {
+                        requireNoStaleQuorum(here, acknowledged);
+                        return rested.isDone();
+                    },
+                    ofMinutes(1));
+        }
+        heal(storm);
+        storm.awaitVotes(ofSeconds(20));
+        List.copyOf(acknowledged).forEach(it -> storm.awaitEverywhere(it, ofSeconds(20)));
+        assertThat(storm.bugs).isEmpty();
+    }
+
+    private static void heal(TestGroup storm) {
+        storm.isCut = false;
+        storm.nodes.forEach(it -> it.isSilent = false);
+        storm.nodes.stream().filter(it -> it.replica == null).forEach(Node::start);
+    }
+
+    private static void requireNoStaleQuorum(List<Node> site, List<Row> acknowledged) {
+        for (int seat = 0; seat < 3; seat++) {
+            Node one = site.get(seat);
+            Node other = site.get((seat + 1) % 3);
+            if (one.votes()
+                    && other.votes()
+                    && one.run().voice().agreesWith(other.run().voice())) {
+                for (Row row : acknowledged) {
+                    if (!one.has(SHARD, row) && !other.has(SHARD, row)) {
+                        throw new AssertionError(one.self + " and " + other.self + " lack " + row);
+                    }
+                }
+            }
+        }
+    }
+}
