@@ -1,9 +1,12 @@
 package dev.decant.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.Safeguard;
@@ -12,10 +15,14 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.nodes.OwnStore;
+import dev.decant.store.catalog.StoreClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -34,6 +41,7 @@ public final class Deployment {
     private final List<SimulatedProcess<MoverRole>> movers = new ArrayList<>();
     private final List<SimulatedProcess<?>> members = new ArrayList<>();
 
+    private final Map<ServerRole, StoreClient> clients = new HashMap<>();
     private List<String> configuredNames;
     private BiConsumer<Machine, ServerRole> afterServerTask = (machine, role) -> {};
 
@@ -94,6 +102,18 @@ public final class Deployment {
         return members;
     }
 
+    /** As an operator's request does it. */
+    public CompletableFuture<Void> addPlacement(ServerRole role, Placement placement) {
+        CompletableFuture<Placement> made = world.hasOwnStore()
+                ? role.plans()
+                        .placements()
+                        .requireCompatible(placement)
+                        .thenCompose(
+                                fits -> new ClusterFounder(requireNonNull(clients.get(role))).withGroups(placement))
+                : CompletableFuture.completedFuture(placement);
+        return made.thenCompose(role.plans().placements()::add);
+    }
+
     /** The placements in the file of each process that starts from now on. */
     public void configure(List<String> placements) {
         configuredNames = placements;
@@ -111,7 +131,8 @@ public final class Deployment {
         ServerRole role;
         if (world.hasOwnStore()) {
             OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
-            role = new ServerRole(store.ports(), settings(machine, store.ports()));
+            role = new ServerRole(store.ports(), settings(machine, store.ports()), store.client());
+            clients.put(role, store.client());
         } else {
             Ports ports = world.ports(machine, world.eventsOf(machine));
             role = new ServerRole(ports, settings(machine, ports));
@@ -125,10 +146,7 @@ public final class Deployment {
         MoverRole role;
         if (world.hasOwnStore()) {
             OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
-            role = new MoverRole(
-                    store.ports(),
-                    settings(machine, store.ports()),
-                    store.client().fence());
+            role = new MoverRole(store.ports(), settings(machine, store.ports()), store.client());
         } else {
             Ports ports = world.ports(machine, world.eventsOf(machine));
             role = new MoverRole(ports, settings(machine, ports), world.fence(machine));

@@ -35,12 +35,14 @@ public final class Client {
     private final InvariantChecker invariantChecker;
     private final World world;
     private final VersionOrder versionOrder;
+    private final AgreementClaims agreementClaims;
     private boolean mayFail = true;
     private long answered;
 
     public Client(InvariantChecker invariantChecker) {
         this.invariantChecker = invariantChecker;
         world = invariantChecker.deployment().world();
+        agreementClaims = new AgreementClaims(invariantChecker, world);
         versionOrder = new VersionOrder(invariantChecker, world);
     }
 
@@ -201,6 +203,7 @@ public final class Client {
         long began = world.timeline().now();
         return (version, incarnation) -> {
             invariantChecker.history(table).acknowledged(write, incarnation, version);
+            agreementClaims.acknowledged(table);
             versionOrder.acknowledged(write.start().site(), table, incarnation, write.key(), began, version);
         };
     }

@@ -1,6 +1,5 @@
 package dev.decant.sim.nodes;
 
-import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.OrderRank;
@@ -59,7 +58,7 @@ public record CatalogLoss(OwnStore store) {
     private static boolean mayGo(Row row, List<Row> safe) {
         if (tableOf(row).isEmpty()) {
             String partition = Lines.partitionOf(row.key());
-            return partition.startsWith(FACTS) || partition.equals(RepairWatermark.PARTITION.name());
+            return partition.startsWith(FACTS) || partition.matches("beacons|echoes|owners.*|ended.*");
         }
         OrderRank rank = Fact.of(Lines.toMetadata(row)).rank();
         return factsOf(tableOf(row), safe).stream()

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.config.Placement;
 import dev.decant.operations.role.ClusterFounder;
+import dev.decant.operations.role.StorePorts;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.MetadataPartition;
@@ -131,7 +132,8 @@ public final class OwnStore extends Backend {
     public Connection connect(Machine machine, WakeupChannel wakeups, EventListener listener) {
         SimulatedNetwork.Endpoint endpoint = network.endpoint(machine);
         StoreClient client = client(machine, endpoint, listener);
-        return new Connection(client, new WatchedPorts(this, machine, endpoint, portsOf(client, wakeups)).ports());
+        return new Connection(
+                client, new WatchedPorts(this, machine, endpoint, StorePorts.of(client, wakeups)).ports());
     }
 
     /** An operator's own, on a machine that takes no faults. */
@@ -294,9 +296,5 @@ public final class OwnStore extends Backend {
                 .flatMap(it -> IntStream.rangeClosed(1, count).mapToObj(number -> it + "-" + CATALOG + number))
                 .toList();
         return new StoreAccess(site, seeds, 0, shape.lease());
-    }
-
-    private static Ports portsOf(StoreClient client, WakeupChannel wakeups) {
-        throw new UnsupportedOperationException("no ports yet for " + client + wakeups);
     }
 }

@@ -58,8 +58,7 @@ final class PlacementChanges {
                         .after(
                                 random.between(Duration.ofNanos(1000), Duration.ofSeconds(1)),
                                 () -> operators.order(
-                                        "add " + placement.name(),
-                                        role -> role.plans().placements().add(placement)));
+                                        "add " + placement.name(), role -> deployment.addPlacement(role, placement)));
             }
         }
     }

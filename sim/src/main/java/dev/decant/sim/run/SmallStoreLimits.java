@@ -23,7 +23,10 @@ record SmallStoreLimits(
         Duration farBatchEvery,
         Duration catalogBatchEvery,
         Duration logLasts,
-        long logBytes)
+        long logBytes,
+        int pieceBytes,
+        int leafRows,
+        int carriedKeys)
         implements StoreLimits {
     static OwnStore.Shape drawShape(SeededRandom random, Duration lease) {
         Map<String, Integer> rings = Map.of(
@@ -45,12 +48,15 @@ record SmallStoreLimits(
                 pages ? random.oneOf(2, 16) : real.keysAtOnce(),
                 random.chance(0.2) ? Row.HEADER_BYTES + 3 : real.apartBytes(),
                 random.oneOf(1, 1, real.leastFileBytes()),
-                random.oneOf(2, real.streamPages()),
+                random.oneOf(3, real.streamPages()),
                 random.oneOf(real.nearBatchEvery(), ofMillis(400), ofMillis(1500)),
                 random.oneOf(real.farBatchEvery(), ofMillis(1000)),
                 random.oneOf(real.catalogBatchEvery(), ofMillis(50), ofMillis(50)),
                 random.oneOf(ofSeconds(30), real.logLasts(), real.logLasts()),
-                random.oneOf(1000L, 10_000L, real.logBytes(), real.logBytes(), real.logBytes()));
+                random.oneOf(1000L, 10_000L, real.logBytes(), real.logBytes(), real.logBytes()),
+                pages ? 150 : real.pieceBytes(),
+                random.oneOf(1, 3, real.leafRows()),
+                pages ? 2 : real.carriedKeys());
     }
 
     @Override
