@@ -156,17 +156,22 @@ public final class GroupSteps implements StepWork {
     }
 
     private CompletableFuture<Boolean> isLongRound(MoveTask task, Storage source, Pacer pacer) {
+        Storage target = task.order().target().orElseThrow();
         long[] began = {0};
         return pacer.run(Pacer.Lane.SMALL, 0, priority -> {
                     Errands.requireWanted(task::isWanted);
                     began[0] = ports.loop().nanos();
-                    return copies.carry(
-                                    source,
-                                    task.order().target().orElseThrow(),
-                                    priority,
-                                    pacer.mostBytesAtOnce(),
-                                    task::isWanted)
-                            .thenApply(carried -> new Chunk(0, carried.rows(), carried.bytes()));
+                    return copies.carry(source, target, priority, pacer.mostBytesAtOnce(), task::isWanted)
+                            .thenApply(carried -> {
+                                if (carried.rows() > 0) {
+                                    ports.events()
+                                            .record(
+                                                    Event.SWEEP_FOUND_ROWS,
+                                                    task.subject(),
+                                                    carried.rows() + " for " + target);
+                                }
+                                return new Chunk(0, carried.rows(), carried.bytes());
+                            });
                 })
                 .thenApply(carried -> carried.rows() > 0
                         && ports.loop().nanos() - began[0]

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /** Reads of a snapshot that end at a hash, once they have seen enough. They block. */
 final class Pages {
     /** What a row costs beside its key and its document, so that a page of tiny rows is bounded too. */
-    private static final int ROW_OVERHEAD = 64;
+    private static final long ROW_OVERHEAD = 64;
 
     private Pages() {}
 
