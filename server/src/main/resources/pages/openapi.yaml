@@ -1030,6 +1030,7 @@ components:
               name: {type: string}
               state: {enum: [active, retiring, retired]}
               replicatedUpTo: {type: [string, "null"], format: date-time, description: What it acknowledged before then is in every other site.}
+              replicationAgeMillis: {type: [integer, "null"], format: int64, description: "How long ago that was, whatever any wall clock shows. Null on Cassandra."}
         waitingFor: {type: array, items: {type: string}, description: The sites that a retirement under way still needs.}
     Node:
       type: object

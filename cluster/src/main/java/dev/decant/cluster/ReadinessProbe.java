@@ -42,8 +42,8 @@ record ReadinessProbe(Optional<SSLContext> tls) {
         try {
             HttpURLConnection call = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
             if (call instanceof HttpsURLConnection secure) {
- secure.setSSLSocketFactory(tls.orElseThrow().getSocketFactory());
-}
+                secure.setSSLSocketFactory(tls.orElseThrow().getSocketFactory());
+            }
             call.setConnectTimeout(TIMEOUT_MILLIS);
             call.setReadTimeout(TIMEOUT_MILLIS);
             int status = call.getResponseCode();

@@ -5,6 +5,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.role.StorePorts;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.port.WakeupChannel;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** A process on Decant's own store. */
 record OwnStoreBinding(StoreClient store, Ports ports, NodeMonitor nodes) implements StoreBinding {
     OwnStoreBinding(StoreClient store, WakeupChannel wakeup) {
-        this(store, notYet(wakeup), new ReportMonitor(store));
+        this(store, StorePorts.of(store, wakeup), new ReportMonitor(store));
     }
 
     /** A placement is nothing without its groups, so {@code decant init} has recorded them all. */
@@ -44,20 +45,16 @@ record OwnStoreBinding(StoreClient store, Ports ports, NodeMonitor nodes) implem
 
     @Override
     public ServerRole server(Settings settings) {
-        return notYet(settings);
+        return new ServerRole(ports, settings, store);
     }
 
     @Override
     public MoverRole mover(Settings settings) {
-        return notYet(settings);
+        return new MoverRole(ports, settings, store);
     }
 
     @Override
     public CompletableFuture<?> close() {
         return Async.done();
-    }
-
-    private static <T> T notYet(Object unused) {
-        throw new IllegalArgumentException("servers and movers do not run on this store yet");
     }
 }

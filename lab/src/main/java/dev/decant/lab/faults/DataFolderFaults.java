@@ -64,11 +64,16 @@ public record DataFolderFaults(Path path) {
         }
     }
 
-    /** Returns how many bytes of hints there were. */
+    /**
+     * A dead node loses the writes that it keeps for others, and this returns their bytes. On Cassandra those are its hints.
+     * Decant's own node keeps them in its log, among its rows, so it loses its whole disk.
+     */
     public long loseHints() {
-        List<Path> hints = list(path.resolve("hints"));
-        long bytes = hints.stream().mapToLong(file -> file.toFile().length()).sum();
-        hints.forEach(DataFolderFaults::delete);
+        Path hints = path.resolve("hints");
+        boolean isCassandra = Files.isDirectory(hints);
+        long bytes = (isCassandra ? list(hints) : files(".*\\.(log|sst)"))
+                .stream().mapToLong(file -> file.toFile().length()).sum();
+        list(isCassandra ? hints : path).forEach(DataFolderFaults::delete);
         return bytes;
     }
 

@@ -1,6 +1,7 @@
 package dev.decant.lab.faults;
 
 import dev.decant.cluster.ClusterShape;
+import dev.decant.cluster.layout.StoreKind;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -10,7 +11,7 @@ public enum ScenarioClusterShape {
     REPLICAS,
     /** A ring for each placement and one for the catalog, with one replica in each site. */
     RINGS,
-    /** The same, on nodes that keep no hints. */
+    /** The same, on nodes that keep no hints. Decant's own have none, so its scenarios lose what is on its way. */
     RINGS_WITHOUT_HINTS,
     /** One ring of six nodes in each of two sites, so that no node holds every row. */
     WIDE,
@@ -34,6 +35,9 @@ public enum ScenarioClusterShape {
         }
         if (form == ScenarioLength.SHORT && !ScenarioLength.SMALL_MACHINE) {
             shape.lease(Duration.ofSeconds(4));
+        }
+        if (this == LAST_RELEASE) {
+            shape.store(StoreKind.CASSANDRA);
         }
         return switch (this) {
             case REPLICAS, SECURE, LAST_RELEASE ->

@@ -2,6 +2,7 @@ package dev.decant.lab.faults;
 
 import com.datastax.oss.driver.api.core.cql.Row;
 import dev.decant.cluster.ClusterShape;
+import dev.decant.store.format.Group;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,11 +18,17 @@ import java.util.Set;
  */
 record UnpurgedRows(Set<String> storages, List<Shard> shards) {
 
-    record Shard(String site, String storage, int shard, long rows, Instant newest) {}
+    record Shard(String site, String storage, String what) {}
 
     static UnpurgedRows find(FaultCluster faultCluster, List<String> sites, Set<String> retired) {
         UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>());
         for (String site : sites) {
+            if (!faultCluster.cluster().isOnCassandra()) {
+                try (DirectStore store = new DirectStore(faultCluster.cluster(), site)) {
+                    found.lookIn(store, site, retired);
+                }
+                continue;
+            }
             for (String placement : ClusterShape.PLACEMENTS) {
                 try (DirectCql cql = new DirectCql(faultCluster, faultCluster.nodeOf(site, placement))) {
                     found.lookIn(cql, site, "decant_" + placement + ".rows", retired);
@@ -29,6 +36,17 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
             }
         }
         return found;
+    }
+
+    private void lookIn(DirectStore store, String site, Set<String> retired) {
+        store.unpurgedShards().forEach((shard, hasRows) -> {
+            if (hasRows) {
+                storages.add(shard.storage());
+            }
+            if (retired.contains(shard.storage())) {
+                shards.add(new Shard(site, shard.storage(), "in group " + Group.nameOf(shard.group())));
+            }
+        });
     }
 
     private void lookIn(DirectCql cql, String site, String table, Set<String> retired) {
@@ -40,7 +58,13 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
                                 .formatted(table, id, partition.getInt(1)))
                         .get(0);
                 shards.add(new Shard(
-                        site, id, partition.getInt(1), rows.getLong(0), Instant.ofEpochMilli(rows.getLong(1) / 1000)));
+                        site,
+                        id,
+                        "%d rows in shard %d, up to %s"
+                                .formatted(
+                                        rows.getLong(0),
+                                        partition.getInt(1),
+                                        Instant.ofEpochMilli(rows.getLong(1) / 1000))));
             }
         }
     }

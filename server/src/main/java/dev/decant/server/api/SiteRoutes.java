@@ -13,6 +13,7 @@ import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import dev.decant.server.monitoring.SiteReports;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -38,8 +39,15 @@ public record SiteRoutes(
         }
     }
 
-    /** @param replicatedUpTo what it acknowledged before then is in every other site */
-    record ShownSite(String name, String state, @Nullable Instant replicatedUpTo) {}
+    /**
+     * @param replicatedUpTo what it acknowledged before then is in every other site
+     * @param replicationAgeMillis how long ago that was, whatever any wall clock shows
+     */
+    record ShownSite(
+            String name,
+            String state,
+            @Nullable Instant replicatedUpTo,
+            @Nullable Long replicationAgeMillis) {}
 
     record SiteList(String site, List<ShownSite> sites, List<String> waitingFor) {}
 
@@ -88,6 +96,10 @@ public record SiteRoutes(
                 ? settings.siteRegistry().isRetiredHere()
                 : facts.retired().contains(site);
         String state = retired ? "retired" : facts.leaving().contains(site) ? "retiring" : "active";
-        return new ShownSite(site, state, replicated.upTo().orElse(null));
+        return new ShownSite(
+                site,
+                state,
+                replicated.upTo().orElse(null),
+                replicated.age().map(Duration::toMillis).orElse(null));
     }
 }

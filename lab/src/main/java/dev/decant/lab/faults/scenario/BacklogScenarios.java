@@ -4,6 +4,7 @@ import dev.decant.cassandra.Schema;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.lab.faults.DirectCql;
+import dev.decant.lab.faults.DirectStore;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.history.Table;
@@ -12,6 +13,9 @@ import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.RetryingCalls;
 import dev.decant.lab.load.Stats;
 import dev.decant.lab.load.Traffic;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -120,6 +124,16 @@ public final class BacklogScenarios {
 
     /** Stands for the notifications of thousands of waiting moves. It lies beside the facts, in a partition that nobody reads. */
     private static void writeNotifications(ScenarioRun run, String site, int lines) {
+        if (!run.cluster().isOnCassandra()) {
+            MetadataPartition planted = Catalog.partitionOf("!planted").keptFor(Duration.ofSeconds(10));
+            try (DirectStore store = new DirectStore(run.cluster(), site)) {
+                RetryingCalls.forEach(
+                        IntStream.range(0, lines).boxed(),
+                        32,
+                        line -> store.write(planted, new MetadataRow(site + line % 64, line + 1L, new byte[1])));
+            }
+            return;
+        }
         try (DirectCql cql = new DirectCql(
                 run.faultCluster(), run.faultCluster().nodes(site, "hot").get(0))) {
             cql.runMany(

@@ -55,7 +55,7 @@ public final class BadDisks {
         return served;
     }
 
-    /** Tokens go round a site in the order of its nodes, so every third node shares no rows. */
+    /** Rows lie on nodes that are next to each other, so every third node shares no rows. */
     private List<DiskFault> oneInEachSet() {
         List<DiskFault> faults = new ArrayList<>();
         for (String site : run.sites()) {
@@ -71,6 +71,11 @@ public final class BadDisks {
         String site = run.sites().get(random.nextInt(run.sites().size()));
         List<ClusterProcess> nodes = run.faultCluster().nodes(site, "hot");
         int first = random.nextInt(nodes.size());
+        if (!run.cluster().isOnCassandra()) {
+            // Groups do not overlap as ranges of tokens do, so the other two must be of the first one's three.
+            int start = first / REPLICAS * REPLICAS;
+            nodes = nodes.subList(start, start + REPLICAS);
+        }
         List<DiskFault> faults = List.of(prepare(nodes, first), prepare(nodes, first + 1));
         if (random.nextInt(3) > 0) {
             ClusterProcess third = nodes.get((first + 2) % nodes.size());
@@ -106,6 +111,8 @@ public final class BadDisks {
         faults.forEach(DiskFault::restart);
         faults.forEach(DiskFault::awaitMended);
         run.endFaults();
-        run.expect(!bystanders.contain("The disk is"), "a node with a good disk had to catch up");
+        run.expect(
+                !bystanders.contain(run.cluster().isOnCassandra() ? "The disk is" : "replica-joined"),
+                "a node with a good disk had to catch up");
     }
 }

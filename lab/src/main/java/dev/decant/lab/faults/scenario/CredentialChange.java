@@ -7,7 +7,12 @@ import dev.decant.cassandra.RingConfig;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.faults.ScenarioRun;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.server.OwnStoreConfig;
+import dev.decant.server.StoreAdmin;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The storage secret and the certificate authority are replaced under traffic and moves, as docs/security.md says. */
 public final class CredentialChange {
@@ -17,7 +22,7 @@ public final class CredentialChange {
     public static void run(ScenarioRun run) {
         LocalCluster cluster = run.cluster();
         String site = run.sites().get(0);
-        RingConfig before = cluster.storage(site).ring("hot");
+        BooleanSupplier admitsOld = triesPresentSecret(cluster, site);
         for (int step = 1; step <= 3; step++) {
             if (step > 1) {
                 cluster.rotateCredentials();
@@ -29,9 +34,24 @@ public final class CredentialChange {
             run.expectServed("through step " + step, run.sample(), 0.999);
             run.await("moves to go on", () -> run.operators().promoted() > promoted);
             run.expect(
-                    admits(site, before) == (step < 3),
+                    admitsOld.getAsBoolean() == (step < 3),
                     "after step " + step + " the old secret " + (step < 3 ? "is refused" : "still works"));
         }
+    }
+
+    private static BooleanSupplier triesPresentSecret(LocalCluster cluster, String site) {
+        if (cluster.isOnCassandra()) {
+            RingConfig ring = cluster.storage(site).ring("hot");
+            return () -> admits(site, ring);
+        }
+        OwnStoreConfig store = cluster.store(site);
+        return () -> {
+            try (StoreAdmin admin = new StoreAdmin(store, site, Duration.ofSeconds(10))) {
+                return admin.cluster().equals(cluster.file().cluster());
+            } catch (Unavailable refused) {
+                return false;
+            }
+        };
     }
 
     private static boolean admits(String site, RingConfig ring) {

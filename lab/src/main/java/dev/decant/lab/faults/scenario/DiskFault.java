@@ -18,24 +18,29 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing that goes wrong with one node's disk, and what an operator then does, if anything. */
 final class DiskFault {
-    /** The first six change a random byte of a random file of that kind. */
+    /** The first six change a random byte of a random file of that kind, on Cassandra or on Decant's own store. */
     enum Kind {
-        DATA("data/decant[^/]*/[^/]*/[^/]*Data.db"),
-        OTHER_COMPONENT("data/decant[^/]*/[^/]*/[^/]*(?<!Data.db)"),
-        SYSTEM_TABLE("data/system[^/]*/[^/]*/[^/]*"),
-        COMMIT_LOG("commitlog/[^/]*"),
-        HINTS("hints/.*"),
+        DATA("data/decant[^/]*/[^/]*/[^/]*Data.db", "replicas/[^/]*/[^/]*\\.sst"),
+        OTHER_COMPONENT("data/decant[^/]*/[^/]*/[^/]*(?<!Data.db)", "replicas/[^/]*/MANIFEST.*"),
+        SYSTEM_TABLE("data/system[^/]*/[^/]*/[^/]*", "replicas/[^/]*/(CURRENT|IDENTITY|OPTIONS.*)"),
+        COMMIT_LOG("commitlog/[^/]*", "replicas/[^/]*/[^/]*\\.log"),
+        HINTS("hints/.*", "replicas/[^/]*/[^/]*\\.log"),
         /** Of Decant's own. */
-        OTHER_FILE("(?!data/|commitlog/|hints/|unreadable/|checksums/).*|checksums/decant.*Checksums.db"),
-        FULL(null),
-        OLD(null),
-        EMPTY(null),
-        FOREIGN(null);
+        OTHER_FILE(
+                "(?!data/|commitlog/|hints/|unreadable/|checksums/).*|checksums/decant.*Checksums.db",
+                "(?!replicas/).*|replicas/[^/]*/[a-z]+"),
+        FULL(null, null),
+        OLD(null, null),
+        EMPTY(null, null),
+        FOREIGN(null, null);
 
         private final @Nullable String files;
 
-        Kind(@Nullable String files) {
+        private final @Nullable String ownFiles;
+
+        Kind(@Nullable String files, @Nullable String ownFiles) {
             this.files = files;
+            this.ownFiles = ownFiles;
         }
     }
 
@@ -117,7 +122,7 @@ final class DiskFault {
     /** Always before any kill, so that the files' times give nothing away. */
     private String damageAByte() {
         for (int tries = 0; tries < TRIES; tries++) {
-            List<Path> files = disk.files(requireNonNull(kind.files));
+            List<Path> files = disk.files(requireNonNull(cluster.isOnCassandra() ? kind.files : kind.ownFiles));
             if (files.isEmpty()) {
                 // Any node has these.
                 kind = Kind.SYSTEM_TABLE;
@@ -160,7 +165,9 @@ final class DiskFault {
     }
 
     private boolean isOfATable() {
-        return damaged != null && damaged.startsWith(disk.path().resolve("data"));
+        return damaged != null
+                && (damaged.startsWith(disk.path().resolve("data"))
+                        || damaged.toString().endsWith(".sst"));
     }
 
     /** A node whose damage came while it ran gets no help, and must not end. */
@@ -173,7 +180,9 @@ final class DiskFault {
         } else if (kind == Kind.FOREIGN) {
             ProcessLogs logs = new ProcessLogs(cluster, List.of(node));
             cluster.start(node.name());
-            run.await(node.name() + " to refuse its neighbour's disk", () -> logs.contain("is the disk of"));
+            run.await(
+                    node.name() + " to refuse its neighbour's disk",
+                    () -> logs.contain(cluster.isOnCassandra() ? "is the disk of" : "belongs to"));
             run.faultCluster().kill(node);
             disk.empty();
         }

@@ -5,6 +5,7 @@ import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.lab.faults.DirectCql;
+import dev.decant.lab.faults.DirectStore;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.load.Move;
@@ -28,7 +29,8 @@ import java.util.Map;
  * once: under a cancel that is still on its way, and under a further move, after its target has been purged.
  *
  * <p>A write through Cassandra would go to every replica or leave a hint. So the facts are written to a scratch table,
- * and its files are moved into the catalog of one dead node.
+ * and its files are moved into the catalog of one dead node. On Decant's own store, a write is lost on its
+ * way to two replicas, and the third dies before any other has followed it.
  */
 public final class GhostPromotion {
 
@@ -47,11 +49,17 @@ public final class GhostPromotion {
 
         List<ClusterProcess> nodes = run.faultCluster().nodes(run.sites().get(0), "hot");
         ClusterProcess withGhost = nodes.get(2);
-        MetadataRow ghost;
-        try (DirectCql cql = new DirectCql(run.faultCluster(), nodes.get(0))) {
-            ghost = promotionOf(cql, first);
-            plant(run, cql, withGhost, Map.of(first, ghost, second, promotionOf(cql, second)));
+        MetadataRow ghost = promotionOf(run, nodes.get(0), first);
+        Map<Move, MetadataRow> ghosts = Map.of(first, ghost, second, promotionOf(run, nodes.get(0), second));
+        if (run.cluster().isOnCassandra()) {
+            try (DirectCql cql = new DirectCql(run.faultCluster(), nodes.get(0))) {
+                plant(run, cql, withGhost, ghosts);
+            }
+        } else {
+            plant(run, withGhost, nodes.subList(0, 2), ghosts);
         }
+        run.note("two promotions lie on " + withGhost.name() + " alone");
+
         late.await(late.cancel(second), "purged");
         Move further = late.await(late.start("cold", true), "consistent");
 
@@ -78,14 +86,27 @@ public final class GhostPromotion {
         late.await(further, "purged");
     }
 
-    private static MetadataRow promotionOf(DirectCql cql, Move move) {
-        return lines(cql, move).stream()
+    private static MetadataRow promotionOf(ScenarioRun run, ClusterProcess node, Move move) {
+        return lines(run, node, move).stream()
                 .map(Fact::of)
                 .filter(fact ->
                         fact instanceof Fact.Reached && fact.rank().moveId().equals(move.id()))
                 .map(fact -> new Fact.Reached(((Fact.Reached) fact).order(), Step.PROMOTED).toRow())
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private static void plant(
+            ScenarioRun run, ClusterProcess node, List<ClusterProcess> neighbours, Map<Move, MetadataRow> ghosts) {
+        try (DirectStore store = new DirectStore(run.cluster(), node.site())) {
+            run.cluster().cut(node.site());
+            neighbours.forEach(run.faultCluster()::kill);
+            ghosts.forEach((move, line) -> store.writeOnlyTo(node, Catalog.partitionOf(move.table()), line));
+        }
+        run.faultCluster().kill(node);
+        run.faultCluster().revive(neighbours);
+        run.cluster().loseWhatIsHeld();
+        run.cluster().heal();
     }
 
     private static void plant(ScenarioRun run, DirectCql cql, ClusterProcess node, Map<Move, MetadataRow> ghosts) {
@@ -114,12 +135,20 @@ public final class GhostPromotion {
         for (Path file : files(node, SCRATCH)) {
             copy(file, catalog.resolve(file.getFileName()));
         }
-        run.note("two promotions lie on " + node.name() + " alone");
     }
 
     private static boolean isIn(ScenarioRun run, ClusterProcess node, Move move, MetadataRow ghost) {
-        try (DirectCql cql = new DirectCql(run.faultCluster(), node)) {
-            return lines(cql, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
+        return lines(run, node, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
+    }
+
+    private static List<MetadataRow> lines(ScenarioRun run, ClusterProcess node, Move move) {
+        if (run.cluster().isOnCassandra()) {
+            try (DirectCql cql = new DirectCql(run.faultCluster(), node)) {
+                return lines(cql, move);
+            }
+        }
+        try (DirectStore store = new DirectStore(run.cluster(), node.site())) {
+            return store.read(Catalog.partitionOf(move.table()));
         }
     }
 

@@ -20,6 +20,9 @@ import java.util.List;
  * Rows that only the first site has, on nodes that keep no hints. Before any mover can look, every node of the placements is
  * restarted in turn, and one loses its change log. The rows must be found all the same, and only the lost log may cost
  * a full repair.
+ *
+ * <p>Decant's own nodes need no mover for that, so there the cut lasts through the restarts, and what it holds is lost. Their
+ * log cannot be lost apart from their rows, so the one node reboots, which gives it a new log.
  */
 public final class PlantedDifferences {
     private static final int DOCUMENTS = 500;
@@ -43,6 +46,13 @@ public final class PlantedDifferences {
             restartInTurn(run, forgetful);
             tables.forEach(table -> expectMissing(run, table));
 
+            if (!run.cluster().isOnCassandra()) {
+                run.faultCluster().kill(forgetful);
+                run.cluster().loseMemory(forgetful.name());
+                run.cluster().loseWhatIsHeld();
+                run.cluster().heal();
+                run.faultCluster().revive(List.of(forgetful));
+            }
             Instant resumed = Instant.now();
             movers.forEach(mover -> run.cluster().resume(mover.name()));
             for (String placement : PLACEMENTS) {
@@ -55,16 +65,22 @@ public final class PlantedDifferences {
             run.note("%d s after the movers woke, the rows were read back: %s"
                     .formatted(Duration.between(resumed, Instant.now()).toSeconds(), run.expectKept(planted)));
         }
-        List<String> gaps = logs.events("log-gap-found");
+        boolean onCassandra = run.cluster().isOnCassandra();
+        List<String> gaps = logs.events(onCassandra ? "log-gap-found" : "replica-joined");
+        String itsOwn = onCassandra ? " on " + forgetful.address() + ":" : " on " + forgetful.name();
         run.expect(!gaps.isEmpty(), "the lost change log was not noticed");
-        run.expect(
-                gaps.stream().allMatch(gap -> gap.contains(" on " + forgetful.address() + ":")),
-                "a restart cost a full repair: " + gaps);
+        run.expect(gaps.stream().allMatch(gap -> gap.contains(itsOwn)), "a restart cost a full repair: " + gaps);
+        List<String> compared = logs.events("shard-compared");
+        run.expect(compared.isEmpty(), "a restart cost a full comparison: " + compared);
         run.resume();
     }
 
     private static void plant(ScenarioRun run, Load planted) {
         run.cluster().cut(run.sites().get(0));
+        if (!run.cluster().isOnCassandra()) {
+            planted.preloadPart(planted.clients().subList(0, 1), batch -> true);
+            return;
+        }
         for (String ring : PLACEMENTS) {
             try (DirectCql cql = new DirectCql(
                     run.faultCluster(),

@@ -24,6 +24,7 @@ public final class StrandedWrites {
 
     private static final Duration LAG = Duration.ofSeconds(25);
     private static final Duration FOR_LONG = Duration.ofMinutes(10);
+    private static final Duration SENT_WITHIN = Duration.ofMillis(500);
     private static final Duration READABLE_WITHIN = Duration.ofSeconds(30);
 
     private final ScenarioRun run;
@@ -51,6 +52,9 @@ public final class StrandedWrites {
             script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
         }
         script.onTwoTables("late", script::lagDuringTheHandshake);
+        if (!run.cluster().isOnCassandra()) {
+            return;
+        }
         for (ClusterProcess node : run.faultCluster().nodes(run.sites().get(0), "hot")) {
             run.expect(
                     DataFolderFaults.list(new DataFolderFaults(node).path().resolve("hints"))
@@ -75,7 +79,7 @@ public final class StrandedWrites {
         String first = run.sites().get(0);
         moves.forEach(move -> move.startTrafficIn(run.sites()));
         lag(first, List.of("hot"), hints ? LAG : FOR_LONG);
-        moves.forEach(move -> move.writeIn(first));
+        write(moves, first);
         moves.forEach(move -> move.start(first, false));
         watch(moves, Duration.ofSeconds(6));
         Move waiting = moves.get(0).status();
@@ -127,7 +131,7 @@ public final class StrandedWrites {
                 move -> run.await("a move to be mirroring", () -> move.status().reached("mirroring")));
         lag(last, List.of("hot", "cold"), FOR_LONG);
         moves.forEach(move -> move.startTrafficIn(List.of(last)));
-        moves.forEach(move -> move.writeIn(last));
+        write(moves, last);
         run.expect(
                 moves.stream().noneMatch(move -> move.status().isConfirmed("mirroring", last)),
                 "the writes came after their site's handshake");
@@ -152,10 +156,19 @@ public final class StrandedWrites {
         moves.forEach(WatchedMove::awaitEnd);
     }
 
+    /** Decant's own nodes keep no hints to do without. So that the writes do not come by themselves, their bytes are lost. */
+    private void write(List<WatchedMove> moves, String site) {
+        moves.forEach(move -> move.writeIn(site));
+        if (!hints && !run.cluster().isOnCassandra()) {
+            RetryingCalls.sleep(SENT_WITHIN);
+            run.cluster().loseWhatIsHeld();
+        }
+    }
+
     /** What the link holds arrives in the end. Only what a node does not even send depends on its hints. */
     private void lag(String writingSite, List<String> rings, Duration lag) {
         rings.forEach(ring -> run.cluster().lag(ring, lag));
-        for (String ring : hints ? List.<String>of() : rings) {
+        for (String ring : hints || !run.cluster().isOnCassandra() ? List.<String>of() : rings) {
             try (DirectCql cql = new DirectCql(
                     run.faultCluster(),
                     run.faultCluster().nodes(writingSite, ring).get(0))) {

@@ -1,0 +1,149 @@
+package dev.decant.lab.faults;
+
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.server.OwnStoreConfig;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.catalog.StoreAccess;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.port.Network;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.transfer.TransferCalls;
+import dev.decant.wire.WireNetwork;
+import dev.decant.wire.process.NettyLoop;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A way into one site of Decant's own store behind the servers' backs, to plant a fault or to see what is really there. */
+public final class DirectStore implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
+    private final List<CompletableFuture<?>> letThrough = new ArrayList<>();
+    private final StoreClient store;
+    private @Nullable String onlyHost;
+
+    public DirectStore(LocalCluster cluster, String site) {
+        OwnStoreConfig config = cluster.store(site);
+        Network wire = new WireNetwork(loop, config.credentials());
+        Network narrowed = (address, isFar, lane, request, timeout) -> {
+            if (onlyHost == null) {
+                return wire.call(address, isFar, lane, request, PATIENCE);
+            }
+            if (!address.startsWith(onlyHost + ":")) {
+                return CompletableFuture.supplyAsync(
+                        () -> {
+                            throw new Unavailable("the request was lost");
+                        },
+                        loop);
+            }
+            CompletableFuture<byte[]> answer = wire.call(address, isFar, lane, request, PATIENCE);
+            letThrough.add(answer);
+            return answer;
+        };
+        store = new StoreClient(
+                loop,
+                narrowed,
+                (event, subject, detail) -> {},
+                new StoreAccess(site, config.seeds(), 0, PATIENCE),
+                StoreLimits.STANDARD);
+        loop.await(store.charters()::get);
+    }
+
+    /** At the site's quorum. */
+    public List<MetadataRow> read(MetadataPartition partition) {
+        return loop.await(
+                () -> MetadataReads.all((from, limit) -> store.metadata().read(partition, from, limit), 1000));
+    }
+
+    /** At the site's quorum. */
+    public CompletableFuture<Void> write(MetadataPartition partition, MetadataRow line) {
+        return Async.done().thenComposeAsync(now -> store.metadata().write(partition, List.of(line)), loop);
+    }
+
+    /** A write that reaches only this node, and so fails. Returns once that node has answered. */
+    public void writeOnlyTo(ClusterProcess node, MetadataPartition partition, MetadataRow line) {
+        loop.await(() -> {
+            onlyHost = node.address();
+            return Async.bestEffort(store.metadata().write(partition, List.of(line)))
+                    .thenCompose(failed -> CompletableFuture.allOf(letThrough.toArray(CompletableFuture<?>[]::new)))
+                    .thenRun(() -> onlyHost = null);
+        });
+    }
+
+    /**
+     * For each shard that any replica of this site has not purged, whether one of them serves a row of it.
+     */
+    public Map<Shard, Boolean> unpurgedShards() {
+        Map<Shard, Boolean> found = new TreeMap<>();
+        for (long id : loop.await(store.directory()::groupIds)) {
+            for (Holder holder : loop.await(() -> store.directory().group(id))
+                    .candidatesIn(store.access().site())) {
+                inventoryOf(holder)
+                        .forEach(held -> found.merge(
+                                held.shard(),
+                                held.state() == ShardState.FILLED && hasRows(holder, held.shard()),
+                                Boolean::logicalOr));
+            }
+        }
+        return found;
+    }
+
+    private List<TransferCalls.Held> inventoryOf(Holder holder) {
+        List<TransferCalls.Held> all = new ArrayList<>();
+        for (boolean hasMore = true; hasMore; ) {
+            Optional<Shard> last = all.stream().map(TransferCalls.Held::shard).reduce((earlier, later) -> later);
+            TransferCalls.Inventory page =
+                    ask(holder, TransferCalls.INVENTORY, new TransferCalls.AskInventory(0, LogVector.EMPTY, last));
+            all.addAll(page.shards());
+            hasMore = page.hasMore();
+        }
+        return all;
+    }
+
+    private boolean hasRows(Holder holder, Shard shard) {
+        try {
+            return !ask(
+                            holder,
+                            ReplicaCalls.SCAN,
+                            new ReplicaCalls.Scan(
+                                    shard,
+                                    Key.first(shard.range().from()),
+                                    shard.range().to(),
+                                    1,
+                                    true))
+                    .heads()
+                    .isEmpty();
+        } catch (Unavailable sealedMeanwhile) {
+            return false;
+        }
+    }
+
+    private <Q extends Record, A extends Record> A ask(Holder holder, Call<Q, A> call, Q request) {
+        return loop.await(() -> store.quorums().peers().call(holder, call, request, PATIENCE))
+                .body();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}
