@@ -189,6 +189,11 @@ final class MemoryDisk implements Disks, Disk, Workers {
     }
 
     @Override
+    public long usedBytes() {
+        return sizeOf(Column.ROWS, Layout.FIRST, Layout.BEYOND_STATE);
+    }
+
+    @Override
     public void vouch(byte[] note) {
         vouched = Optional.of(note);
     }
