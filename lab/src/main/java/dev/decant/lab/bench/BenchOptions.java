@@ -1,6 +1,7 @@
 package dev.decant.lab.bench;
 
 import dev.decant.cluster.ClusterShape;
+import dev.decant.cluster.layout.StoreKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,10 @@ final class BenchOptions {
                 .servers(servers)
                 .sharedRing(!separateRings)
                 .cqlOnly(cqlOnly);
+    }
+
+    boolean isOnCassandra() {
+        return shape().store() == StoreKind.CASSANDRA;
     }
 
     Duration warmUp() {

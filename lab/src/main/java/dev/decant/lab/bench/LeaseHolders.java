@@ -31,7 +31,7 @@ final class LeaseHolders implements AutoCloseable {
     LeaseHolders(LocalCluster cluster) {
         this.cluster = cluster;
         this.sites = cluster.sites().stream()
-                .map(site -> SiteStore.open(cluster.storage(site)))
+                .map(site -> SiteStore.open(cluster, site))
                 .toList();
     }
 
@@ -50,22 +50,23 @@ final class LeaseHolders implements AutoCloseable {
 
         Ports ports = new Ports(
                 site.loop(),
-                site.store().metadata(),
-                site.store().rows(),
+                site.metadata(),
+                site.rows(),
                 noBulk,
                 noBulk.changeLog(),
                 wakeup,
                 (event, subject, detail) -> {});
         PlacementRegistry placements = new PlacementRegistry(ports, Limits.STANDARD, List.of());
         Duration lease = Durations.parse(cluster.file().lease());
-        return new ServerRole(
-                ports,
-                new Settings(
-                        new SiteRegistry(ports, Limits.STANDARD, site.site(), cluster.sites()),
-                        name,
-                        lease,
-                        placements,
-                        Limits.STANDARD));
+        return site.newServer()
+                .apply(
+                        ports,
+                        new Settings(
+                                new SiteRegistry(ports, Limits.STANDARD, site.site(), cluster.sites()),
+                                name,
+                                lease,
+                                placements,
+                                Limits.STANDARD));
     }
 
     @Override

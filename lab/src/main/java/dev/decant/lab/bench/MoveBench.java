@@ -76,6 +76,8 @@ final class MoveBench implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        // They are copies through CQL.
+        skipReferences |= !setup.isOnCassandra();
         requireRoom();
         List<Table> moving = Workload.heavyTailed("moving", tables, megabytes, SKEW);
         List<Table> warmUp = Workload.heavyTailed("warm-up", 6, megabytes * WARM_UP_SHARE, SKEW);

@@ -19,6 +19,7 @@ import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
 import dev.decant.lab.load.Load;
+import dev.decant.lab.load.RetryingCalls;
 import dev.decant.lab.load.ReviewDocuments;
 import dev.decant.mover.config.Durations;
 import dev.decant.protocol.row.HashRange;
@@ -27,6 +28,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +43,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Fills new tables. Through the API, or CQL, that takes minutes and leaves hints behind for minutes more. So each row is
+ * Fills new tables. On Cassandra, through the API or CQL, that takes minutes and leaves hints behind for minutes more. So each row is
  * written once, to a keyspace with one replica, and every site loads it from there as SSTables. It then goes on record
  * as an acknowledged write, so the checker holds every later read to it, and would notice a row that the load missed.
  */
@@ -53,6 +55,7 @@ final class Preload {
     private static final int BUSY_BYTES = 256 << 20;
     private static final long CHUNK_BYTES = 16 << 20;
     private static final int ATTEMPTS = 10;
+    private static final Duration AGREEMENT_PATIENCE = Duration.ofMinutes(10);
 
     private record Chunk(int table, int from, int to) {}
 
@@ -83,6 +86,27 @@ final class Preload {
     static void run(LocalCluster cluster, Load load) {
         Duration delay = Durations.parse(requireNonNull(cluster.file().delay()));
         cluster.delay(Duration.ZERO);
+        if (cluster.isOnCassandra()) {
+            throughStaging(cluster, load);
+        } else {
+            throughApi(load);
+        }
+        cluster.delay(delay);
+    }
+
+    private static void throughApi(Load load) {
+        load.preload();
+        Instant written = Instant.now();
+        load.tables().stream().map(Table::placement).distinct().forEach(placement -> {
+            if (load.clients().size() > 1
+                    && !RetryingCalls.await(
+                            AGREEMENT_PATIENCE, () -> load.agreedUpTo(placement).isAfter(written))) {
+                throw new IllegalStateException("the sites did not come to agree");
+            }
+        });
+    }
+
+    private static void throughStaging(LocalCluster cluster, Load load) {
         Preload preload = new Preload(cluster, load);
         preload.createStaging();
         try (SiteStore first = SiteStore.open(preload.staging)) {
@@ -90,7 +114,6 @@ final class Preload {
         }
         preload.deliver();
         preload.execute("TRUNCATE " + Schema.keyspaceOf(STAGING) + ".rows");
-        cluster.delay(delay);
     }
 
     private void createStaging() {
@@ -134,7 +157,7 @@ final class Preload {
                     .add(new Access(
                             Verb.PUT, 0, chunk.table(), key, id, start, start, Outcome.DONE, id, version.toString()));
         }
-        persistently(() -> site.await(() -> site.store().rows().write(staged(chunk.table()), rows)));
+        persistently(() -> site.await(() -> site.rows().write(staged(chunk.table()), rows)));
     }
 
     private void deliver() {

@@ -69,6 +69,10 @@ final class RepairBench implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (!setup.isOnCassandra()) {
+            throw new IllegalArgumentException(
+                    "this measures the repair that movers do for Cassandra. On Decant's own store they do none: unset DECANT_STORE");
+        }
         List<Point> points = new ArrayList<>();
         List<Table> changing = IntStream.range(0, CHANGED_TABLES)
                 .mapToObj(n -> new Table("changing-" + n, "hot", 16, keys / CHANGED_TABLES))
@@ -111,7 +115,7 @@ final class RepairBench implements Callable<Integer> {
     }
 
     private Point measure(Testbed bed, int idleMegabytes, int idleTables, List<Point> earlier) {
-        MoverCounters counters = new MoverCounters(bed.cluster());
+        ClusterMetrics counters = new ClusterMetrics(bed.cluster(), Role.MOVER);
         long keysBefore = counters.sum("decant_repair_keys_total");
         long passesBefore = counters.sum("decant_repair_full_passes_total");
         List<Cost> costs = Stream.generate(() -> round(bed, true)).limit(rounds).toList();

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,20 +54,24 @@ final class RequestsBench implements Callable<Integer> {
 
     record ServerCpu(double get, double put) {}
 
-    /** {@code p99Ratio} is the worse of the reads' and the writes'. */
-    record Figures(double cpuRatio, double p99Ratio, ServerCpu serverCpuMicros, long failedRequests, long violations) {}
+    /** {@code p99Ratio} is the worse of the reads' and the writes'. Decant's own store has no driver, and so no ratios. */
+    record Figures(
+            @Nullable Double cpuRatio,
+            @Nullable Double p99Ratio,
+            ServerCpu serverCpuMicros,
+            long failedRequests,
+            long violations) {}
 
     @Override
     public Integer call() throws IOException {
         List<Table> tables = Workload.heavyTailed("requests", TABLES, megabytes, 1);
         try (Testbed bed = new Testbed(setup, tables, report);
-                ReferenceCopy copy = new ReferenceCopy(bed.cluster())) {
+                ReferenceCopy copy = setup.isOnCassandra() ? new ReferenceCopy(bed.cluster()) : null) {
             bed.load().createTables();
             bed.load().preload(32);
-            BareDriver driver = withTheSameRows(bed, copy, tables);
+            Optional<BareDriver> driver = Optional.ofNullable(copy).map(it -> withTheSameRows(bed, it, tables));
             bed.quiesce();
-            bed.quiesce(copy::storage);
-            report.progress("loaded %,d documents, twice", Workload.docs(tables));
+            report.progress("loaded %,d documents", Workload.docs(tables));
 
             Figures figures = measure(bed, driver);
             if (setup.json) {
@@ -87,45 +92,50 @@ final class RequestsBench implements Callable<Integer> {
                 .toList();
         bed.settle();
         copy.copy(shards, Style.BATCHES, 8);
+        bed.quiesce(copy::storage);
         return new BareDriver(copy.sessions("hot"), ReferenceCopy.keyspace("hot"), tables, storages);
     }
 
-    private Figures measure(Testbed bed, BareDriver driver) {
+    private Figures measure(Testbed bed, Optional<BareDriver> driver) {
         Load load = bed.load();
         double rate = bed.warmUp();
-        window("warm-up", bed, load.start(RequestMix.PLAIN, rate, driver));
+        driver.ifPresent(it -> window("warm-up", bed, load.start(RequestMix.PLAIN, rate, it)));
         MeasuredPeriod idle = window("idle", bed, load.start(RequestMix.PLAIN, IDLE_RATE));
 
         List<MeasuredPeriod> decants = new ArrayList<>();
         List<MeasuredPeriod> drivers = new ArrayList<>();
         for (int turn = 0; turn < turns; turn++) {
             decants.add(window("decant", bed, load.start(RequestMix.PLAIN, rate)));
-            drivers.add(window("driver", bed, load.start(RequestMix.PLAIN, rate, driver)));
+            driver.ifPresent(it -> drivers.add(window("driver", bed, load.start(RequestMix.PLAIN, rate, it))));
         }
         MeasuredPeriod decant =
                 decants.stream().reduce(MeasuredPeriod::plus).orElseThrow().beyond(idle);
-        MeasuredPeriod bare =
-                drivers.stream().reduce(MeasuredPeriod::plus).orElseThrow().beyond(idle);
+        Optional<MeasuredPeriod> bare =
+                drivers.stream().reduce(MeasuredPeriod::plus).map(it -> it.beyond(idle));
         window("warm-up", bed, toOneServer(load, RequestMix.PLAIN, Math.min(rate, SERVERS_PEAK)));
         MeasuredPeriod gets = window("gets", bed, toOneServer(load, GETS, Math.min(rate, SERVERS_PEAK)))
                 .beyond(idle);
         MeasuredPeriod puts = window("puts", bed, toOneServer(load, PUTS, Math.min(rate, SERVERS_PEAK) / 3))
                 .beyond(idle);
         report.result("decant, us a request: %s", decant.cpuByKind(perRequest(decant)));
-        report.result("driver, us a request: %s", bare.cpuByKind(perRequest(bare)));
+        bare.ifPresent(it -> report.result("driver, us a request: %s", it.cpuByKind(perRequest(it))));
+        return new Figures(
+                bare.map(it -> Report.round(micros(decant, "clients", "storage", "server", "mover")
+                                / micros(it, "clients", "storage")))
+                        .orElse(null),
+                bare.map(it -> p99Ratio(decant, it)).orElse(null),
+                new ServerCpu(Report.round(micros(gets, "server")), Report.round(micros(puts, "server"))),
+                failedRequests,
+                bed.judge().violations());
+    }
 
+    private double p99Ratio(MeasuredPeriod decant, MeasuredPeriod bare) {
         double reads =
                 decant.stats().reads().millisAt(99) / bare.stats().reads().millisAt(99);
         double writes =
                 decant.stats().writes().millisAt(99) / bare.stats().writes().millisAt(99);
         report.result("p99 ratio: reads %.2f, writes %.2f", reads, writes);
-        return new Figures(
-                Report.round(
-                        micros(decant, "clients", "storage", "server", "mover") / micros(bare, "clients", "storage")),
-                Report.round(Math.max(reads, writes)),
-                new ServerCpu(Report.round(micros(gets, "server")), Report.round(micros(puts, "server"))),
-                failedRequests,
-                bed.judge().violations());
+        return Report.round(Math.max(reads, writes));
     }
 
     /** A server's CPU for a request falls steeply with its load, and the ring cannot keep all of them busy at once. */

@@ -8,6 +8,7 @@ import dev.decant.bulk.wire.RpcCredentials;
 import dev.decant.cassandra.Schema;
 import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Verdict;
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 /** A local cluster with tables, clients in every site, and a meter on all of it. */
 final class Testbed implements AutoCloseable {
     private static final Duration REPLICATION_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration COMPACTION_PATIENCE = Duration.ofMinutes(30);
     private static final int LEAST_ANSWERS = 10;
 
     private final BenchOptions setup;
@@ -108,7 +110,18 @@ final class Testbed implements AutoCloseable {
     }
 
     void quiesce() {
-        quiesce(cluster::storage);
+        if (cluster.isOnCassandra()) {
+            quiesce(cluster::storage);
+            return;
+        }
+        ClusterMetrics nodes = new ClusterMetrics(cluster, ClusterProcess.Role.STORAGE);
+        long deadline = System.nanoTime() + COMPACTION_PATIENCE.toNanos();
+        while (nodes.sum("decant_node_replicas_compacting") > 0) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new IllegalStateException("the nodes are still compacting");
+            }
+            sleep(Duration.ofMillis(500));
+        }
     }
 
     private static CompletableFuture<Void> quiesce(StoreConfig site) {

@@ -83,9 +83,9 @@ final class WearBench implements Callable<Integer> {
     @SuppressWarnings("NullAway") // the catalog needs only these ports
     private Loads time(Testbed bed) {
         try (SiteStore site =
-                SiteStore.open(bed.cluster().storage(bed.cluster().sites().get(0)))) {
-            Ports ports = new Ports(
-                    site.loop(), site.store().metadata(), null, null, null, null, (event, subject, detail) -> {});
+                SiteStore.open(bed.cluster(), bed.cluster().sites().get(0))) {
+            Ports ports =
+                    new Ports(site.loop(), site.metadata(), null, null, null, null, (event, subject, detail) -> {});
             Catalog catalog = new Catalog(ports, Limits.STANDARD);
             List<Histogram> micros = List.of(new Histogram(2), new Histogram(2));
             for (int load = -LOADS; load < LOADS; load++) {

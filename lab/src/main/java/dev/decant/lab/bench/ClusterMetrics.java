@@ -8,29 +8,34 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Objects;
 
-/** Reads the movers' metrics, on a cluster without TLS. */
-final class MoverCounters {
+/** Reads the metrics of all movers, or of all storage nodes, on a cluster without TLS. */
+final class ClusterMetrics {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final LocalCluster cluster;
+    private final Role role;
 
-    MoverCounters(LocalCluster cluster) {
+    ClusterMetrics(LocalCluster cluster, Role role) {
+        this.role = role;
         this.cluster = cluster;
     }
 
-    /** Over all movers and labels. */
+    /** Over all processes and labels. */
     long sum(String metric) {
-        return (long) cluster.processes(Role.MOVER).stream()
-                .flatMap(mover -> scrape(mover).lines())
+        return (long) cluster.processes(role).stream()
+                .flatMap(process -> scrape(process).lines())
                 .filter(line -> line.startsWith(metric))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                 .reduce(Double::sum)
-                .orElseThrow(() -> new IllegalStateException("no mover has " + metric));
+                .orElseThrow(() -> new IllegalStateException("no process has " + metric));
     }
 
-    private String scrape(ClusterProcess mover) {
-        URI url = URI.create("http://" + mover.address() + ":" + ServiceProcess.Kind.MOVER.port(0) + "/metrics");
+    private String scrape(ClusterProcess process) {
+        URI url = URI.create(Objects.requireNonNullElse(
+                        process.url(), "http://" + process.address() + ":" + ServiceProcess.Kind.MOVER.port(0))
+                + "/metrics");
         HttpRequest request = HttpRequest.newBuilder(url)
                 .header("Authorization", "Bearer " + cluster.token())
                 .build();
