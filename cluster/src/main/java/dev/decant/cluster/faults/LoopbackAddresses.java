@@ -1,6 +1,9 @@
 package dev.decant.cluster.faults;
 
+import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,8 +18,25 @@ public record LoopbackAddresses(String prefix) {
     /** A block's first and last addresses are left out: some tools refuse one that ends in 0 or 255. */
     public static final int MAX_PER_SITE = BLOCK - 2;
 
+    /** Addresses that no socket has. Among a hundred clusters, many side by side, two would else meet now and then. */
     public static LoopbackAddresses draw(RandomGenerator random) {
-        return new LoopbackAddresses("127." + random.nextInt(16, 255) + "." + random.nextInt(256));
+        String sockets = sockets("tcp") + sockets("tcp6");
+        while (true) {
+            int a = random.nextInt(16, 255);
+            int b = random.nextInt(256);
+            // Linux lists an address in hexadecimal, the last byte first, and then a colon and the port.
+            if (!sockets.contains("%02X%02X7F:".formatted(b, a))) {
+                return new LoopbackAddresses("127." + a + "." + b);
+            }
+        }
+    }
+
+    private static String sockets(String kind) {
+        try {
+            return Files.readString(Path.of("/proc/net", kind));
+        } catch (IOException noSuchKind) {
+            return "";
+        }
     }
 
     public static LoopbackAddresses around(String address) {
