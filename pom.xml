@@ -28,6 +28,7 @@
     <module>sim</module>
     <module>lab</module>
     <module>cli</module>
+    <module>suite</module>
   </modules>
 
   <properties>
@@ -176,11 +177,6 @@
               <includes>
                 <include>${tests.onClusters}</include>
               </includes>
-              <excludes>
-                <exclude>**/FaultsIT.java</exclude>
-                <exclude>**/ScriptedCasesIT.java</exclude>
-                <exclude>**/*$*</exclude>
-              </excludes>
               <!-- Each class has a cluster of its own, and one fits on eight cores. -->
               <forkCount>0.125C</forkCount>
             </configuration>
@@ -192,14 +188,53 @@
 
   <profiles>
     <profile>
-      <!-- Every test, so also what only faults on real clusters show. lab/ adds the fault scenarios, and cli/ the
-           scripted cases. Off, since it takes about 40 minutes on 32 cores (journal 0811). Turn it on with -Pall
+      <!-- Every test, so also what only faults on real clusters show. The modules are only built, and suite/ then runs
+           all of their tests side by side. Off, since it takes hours on 2 cores (journal 1450). Turn it on with -Pall
            before a release, as CI does. The gain has no figure. -->
       <id>all</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- Runs tests on what is already built, and writes no class or resource, since other tests are reading them.
+           Off, as it would test stale code. Only suite/ turns it on, for each of its jobs (journal 1450). -->
+      <id>built</id>
       <properties>
-        <tests.onClusters>**/*IT.java</tests.onClusters>
         <tests.excludedTags>none-of-them</tests.excludedTags>
+        <!-- The heap that a test gets on 24 GiB. Left alone, each JVM would fill a quarter of a larger machine. -->
+        <argLine>-Xmx6g -Djava.io.tmpdir=${env.TMPDIR}</argLine>
       </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <profile>
       <!-- Writes cli/target/site/jacoco-aggregate, which shows untested code. Off, since it sees what runs inside the

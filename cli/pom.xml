@@ -72,32 +72,6 @@
 
   <profiles>
     <profile>
-      <id>all</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-failsafe-plugin</artifactId>
-            <executions>
-              <execution>
-                <!-- After the other tests and not beside them, as the cases share out the whole machine. -->
-                <id>cases</id>
-                <goals>
-                  <goal>integration-test</goal>
-                  <goal>verify</goal>
-                </goals>
-                <configuration>
-                  <includes>
-                    <include>**/ScriptedCasesIT.java</include>
-                  </includes>
-                  <summaryFile>${project.build.directory}/failsafe-reports/cases-summary.xml</summaryFile>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-    <profile>
       <id>coverage</id>
       <build>
         <plugins>

@@ -1,5 +1,6 @@
 # Shows that `power-loss` can fail: with the commit log's sync turned off, it must find acknowledged writes gone.
 # A loss of power may come just after some other sync, so it has six tries.
+# needs: loop perl
 said=$(CONTROL=periodic ROUNDS=3 "$(dirname "$0")/run" power-loss 2>&1)
 status=$?
 sed 's/^/  /' <<<"$said"

@@ -2,6 +2,7 @@
 // Unless it is patched, Cassandra's FileUtils.write syncs before it flushes its buffer, so the last record of a compaction's log, COMMIT, is not synced when the inputs are deleted.
 // On XFS a loss of power then drops that record, the start deletes the outputs too, and the rows are gone. A purge has all replicas compact at once. Needs root.
 // On ext4 the unsynced COMMIT turns into zeros instead: Cassandra refuses the log, and three sound disks count as damaged, so the site waits for the others.
+// needs: loop xfs perl strace
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {of, east, must, range, say, noise, call, until, table, batch, write, promise, probe} = require('./lib');

@@ -2,6 +2,7 @@
 // Real losses of power on one machine (lib-power.js: whatever the device was not told to flush is gone), amid writes and moves with retain 0:
 // of both sites; then of a cut-off site in which only two replicas hold the writes. ROUNDS=n repeats both, FS=xfs. Needs root.
 // CONTROL=periodic turns the commit log's sync off, and must FAIL: that is the case power-loss-control.
+// needs: loop perl
 // cluster: --sites 2 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal --delay 10ms
 'use strict';
 const {fs, dir, cluster, of, east, west, sleep, decant, must, range, say, noise, call, until, table, nameOf, batch, write, promise, probe} = require('./lib');

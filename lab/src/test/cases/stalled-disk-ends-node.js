@@ -2,6 +2,7 @@
 // A client's request ends once two other replicas have answered, while its coordinator still holds the write for its own.
 // Unless those are bounded in bytes, a disk that stops for some seconds (fsfreeze beneath its loop device; needs root) fills the heap. CONTROL=1 leaves the disk alone.
 // The node must also serve again within 180 s of the thaw, and nobody starts it.
+// needs: loop fsfreeze
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {of, east, sleep, range, alive, say, noise, table, batch, promise, probe} = require('./lib');

@@ -3,6 +3,7 @@
 // keep choosing it, and then wait in vain for it to take the read repair. Its bulk calls say "working" for 10 minutes each. It is listed as up.
 // The node must serve again within 180 s of the thaw. It may end by its own choice, and is then started, but not with OutOfMemoryError.
 // CONTROL=1 pauses the whole process instead, and is ok.
+// needs: loop fsfreeze
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {of, east, sleep, must, range, say, noise, call, table, promise, probe} = require('./lib');

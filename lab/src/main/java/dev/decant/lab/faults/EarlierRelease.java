@@ -18,6 +18,7 @@ record EarlierRelease(String commit) {
               git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1.partial"
               mv "$1.partial" "$1"
             fi
+            unset DECANT_BUILT
             exec "$1/decant" "${@:2}"
             """;
 

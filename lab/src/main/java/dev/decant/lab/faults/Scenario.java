@@ -56,7 +56,7 @@ public enum Scenario {
     SOAK(ScenarioClusterShape.REPLICAS, Soak::run),
     SOAK_RINGS(ScenarioClusterShape.RINGS, Soak::run);
 
-    final ScenarioClusterShape layout;
+    public final ScenarioClusterShape layout;
 
     @SuppressWarnings("ImmutableEnumChecker") // a reference to a method
     final Consumer<ScenarioRun> script;

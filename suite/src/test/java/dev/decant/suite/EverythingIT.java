@@ -1,0 +1,56 @@
+package dev.decant.suite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** What {@code mvn verify -Pall} runs once all is built. To Maven, each job is one test. */
+class EverythingIT {
+    private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
+    private static final Path LOGS = Path.of("target", "jobs").toAbsolutePath();
+
+    /**
+     * Gives the disk's column of costs.txt anew. Off, since a du that passes a mount point can fail a test's umount.
+     * Turn it on to refresh that file (journal 1450).
+     */
+    private static final boolean MEASURES_DISKS = Boolean.getBoolean("measureDisks");
+
+    @TestFactory
+    Stream<DynamicTest> passes() throws IOException, InterruptedException {
+        try (Stream<Path> earlier = Files.list(Files.createDirectories(LOGS))) {
+            for (Path file : earlier.toList()) {
+                Files.delete(file);
+            }
+        }
+        Map<String, Cost> costs = Cost.read(Path.of("costs.txt"));
+        Choice choice = new Choice(System.getProperty("only", ""));
+        List<Job> jobs = new ArrayList<>(JavaJobs.in(ROOT, choice, costs::containsKey));
+        jobs.addAll(ScenarioJobs.of(choice));
+        jobs.addAll(CaseJobs.in(ROOT, choice));
+        assertThat(choice.unused()).as("words that are in no test's name").isEmpty();
+
+        Machine machine = new Machine(Integer.getInteger("memoryGiB", Integer.MAX_VALUE));
+        Summary summary = new Runner(ROOT, LOGS, costs, machine, MEASURES_DISKS).run(jobs);
+        assertThat(summary.outcomes().size()).as("jobs that ended").isEqualTo(jobs.size());
+        Files.write(LOGS.resolve("summary.txt"), summary.lines());
+        summary.lines().forEach(System.out::println);
+        return summary.outcomes().stream().map(each -> DynamicTest.dynamicTest(each.job(), () -> report(each)));
+    }
+
+    private static void report(Outcome outcome) {
+        if (outcome.verdict().failsTheRun()) {
+            fail(outcome.told());
+        }
+        assumeTrue(outcome.verdict().status() == Verdict.Status.PASSED, outcome::told);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.decant.suite;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Tests that one command runs, from the project's root.
+ *
+ * @param command is given an empty folder of the job's own
+ */
+record Job(String name, Company company, Function<Path, List<String>> command, Judge judge) {
+
+    /** How a job gets along with others. */
+    enum Company {
+        USUAL,
+        /** It looks at no clock, so it runs at a low priority, on whatever cores are idle. */
+        YIELDS,
+        /** It overloads the machine on purpose. */
+        ALONE
+    }
+
+    interface Judge {
+        Verdict of(int exitCode, List<String> output);
+    }
+}
