@@ -9,6 +9,7 @@ import dev.decant.protocol.row.CorruptRow;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Work that a process does again and again, one round at a time, whether or not the last round failed. */
 public final class PeriodicTask {
@@ -79,8 +80,12 @@ public final class PeriodicTask {
     public static void reportIfBug(EventListener events, String subject, Throwable failure) {
         Throwable cause = Async.cause(failure);
         if (!(cause instanceof Unavailable || cause instanceof CorruptRow)) {
-            StackTraceElement[] stack = cause.getStackTrace();
-            events.record(Event.INVARIANT_BROKEN, subject, cause + (stack.length == 0 ? "" : " at " + stack[0]));
+            String where = Stream.of(cause.getStackTrace())
+                    .filter(frame -> !frame.getClassName().startsWith("java."))
+                    .findFirst()
+                    .map(frame -> " at " + frame)
+                    .orElse("");
+            events.record(Event.INVARIANT_BROKEN, subject, cause + where);
         }
     }
 }

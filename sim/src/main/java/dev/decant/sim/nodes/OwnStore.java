@@ -21,6 +21,7 @@ import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.machine.Trace;
 import dev.decant.sim.store.Backend;
+import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Lines;
 import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.catalog.StoreClient;
@@ -184,17 +185,31 @@ public final class OwnStore extends Backend {
                 .orElseThrow(() -> new IllegalArgumentException("no node is called " + name));
     }
 
-    /** A node that is not ready, and has not died or been retired, in words, or empty. */
+    /** A node that is not ready, and has not died, in words, or empty. */
     public String unready() {
         for (SimulatedNode node : nodes) {
             String waitingFor = node.machine().isCrashed()
                     ? "its start"
-                    : node.node().report().waitingFor();
-            if (!waitingFor.isEmpty() && !node.isDead() && !isFenced(node.site())) {
+                    : waitingFor(node.node().report());
+            if (!waitingFor.isEmpty() && !node.isDead()) {
                 return node + " waits for " + waitingFor;
             }
         }
         return "";
+    }
+
+    /** A successor may wait for ever beside a dead neighbour, and a replica that it has replaced never votes again. */
+    private String waitingFor(NodeCalls.Report report) {
+        if (report.replicas().stream().allMatch(it -> it.waitingFor().isEmpty())) {
+            return report.waitingFor();
+        }
+        return report.replicas().stream()
+                .filter(it ->
+                        trios.of(it.id().group(), sites.indexOf(it.id().site())).mustVote(it.id()))
+                .map(NodeCalls.ReplicaReport::waitingFor)
+                .filter(it -> !it.isEmpty())
+                .findFirst()
+                .orElse("");
     }
 
     @Override

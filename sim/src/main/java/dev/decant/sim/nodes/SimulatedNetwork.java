@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNetwork {
     private static final long NEAR_NANOS = 100_000;
     private static final long FAR_NANOS = 35_000_000;
+    private static final long LOOK_NANOS = 2_000_000_000L;
     private static final long RESET_NANOS = 20_000_000;
     private static final Duration SOONEST = Duration.ofMillis(1);
 
@@ -43,6 +44,7 @@ public final class SimulatedNetwork {
     private final Map<RingInSite, Long> lags = new HashMap<>();
     private final Set<Runnable> late = new LinkedHashSet<>();
     private final Set<Runnable> lagging = new LinkedHashSet<>();
+    private final List<Exchange> unwatched = new ArrayList<>();
     private final List<Exchange> ghosts = new ArrayList<>();
     private Predicate<Exchange> interceptor = exchange -> false;
 
@@ -155,17 +157,29 @@ public final class SimulatedNetwork {
                 String address, boolean isFar, Lane lane, byte[] request, Duration timeout) {
             Exchange exchange = new Exchange(caller, address, lane, request);
             CompletableFuture<byte[]> answer = exchange.answer;
-            timeline.after(timeout.toNanos(), () -> {
-                if (!answer.isDone()) {
-                    exchange.end("timed out");
-                }
-            });
+            watch(exchange, timeout.toNanos());
             if (caught != null) {
                 caught.add(exchange);
             } else {
                 exchange.sendByChance();
             }
             return answer;
+        }
+
+        /** Most calls are answered at once, so only those that are still open at the next look get a timer. */
+        private void watch(Exchange exchange, long timeoutNanos) {
+            exchange.deadline = timeline.now() + timeoutNanos;
+            if (timeoutNanos < LOOK_NANOS) {
+                exchange.setTimer();
+                return;
+            }
+            if (unwatched.isEmpty()) {
+                timeline.after(LOOK_NANOS, () -> {
+                    unwatched.forEach(Exchange::setTimer);
+                    unwatched.clear();
+                });
+            }
+            unwatched.add(exchange);
         }
 
         /** Gives the requests that the action makes before it returns, unsent. */
@@ -189,6 +203,7 @@ public final class SimulatedNetwork {
         private final Network.Lane lane;
         private final byte[] request;
         private final CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        private long deadline;
         private Consumer<Runnable> onAnswer = Runnable::run;
 
         private Exchange(Machine caller, String address, Network.Lane lane, byte[] request) {
@@ -269,6 +284,12 @@ public final class SimulatedNetwork {
             random.<Runnable>oneOf(this::send, this::sendLate, () -> {}).run();
         }
 
+        private void setTimer() {
+            if (!answer.isDone()) {
+                timeline.after(deadline - timeline.now(), () -> end("timed out"));
+            }
+        }
+
         /** The caller may hear nothing until its timeout. */
         private void lose() {
             if (random.chance(0.7)) {
@@ -288,7 +309,10 @@ public final class SimulatedNetwork {
         }
 
         private void end(String why) {
-            if (backend.trace().wantsEveryCall() && !answer.isDone()) {
+            if (answer.isDone()) {
+                return;
+            }
+            if (backend.trace().wantsEveryCall()) {
                 backend.trace().note(caller, () -> "      " + this + " FAILS: " + why);
             }
             caller.accept(() -> answer.completeExceptionally(new Unavailable(why)));

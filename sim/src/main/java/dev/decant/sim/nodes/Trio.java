@@ -4,6 +4,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
+import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -95,10 +96,15 @@ public final class Trio {
         return members.stream().flatMap(it -> it.row(shard, key).stream()).reduce(Row::merge);
     }
 
+    /** Nothing carries from a replaced replica's folder yet, nor deletes it, so that is left out. */
     public List<Row> visible(Shard shard, HashRange range) {
         Map<Key, Row> merged = new TreeMap<>();
-        members.forEach(member ->
-                member.folder().image().rows(shard, range).forEach(row -> merged.merge(row.key(), row, Row::merge)));
+        members.stream()
+                .filter(it -> !isSuperseded(it))
+                .forEach(member -> member.folder()
+                        .image()
+                        .rows(shard, range)
+                        .forEach(row -> merged.merge(row.key(), row, Row::merge)));
         return List.copyOf(merged.values());
     }
 
@@ -112,6 +118,14 @@ public final class Trio {
             least = least.flatMap(one -> read.map(other -> one.isNewerThan(other) ? other : one));
         }
         return least;
+    }
+
+    /** Once faults have ended. */
+    boolean mustVote(ReplicaId replica) {
+        boolean isLast = members.stream()
+                .noneMatch(it -> it.id().seat() == replica.seat() && it.id().rank() > replica.rank());
+        boolean isBesideTheDead = members.stream().anyMatch(it -> it.node().isDead() && !isSuperseded(it));
+        return isLast && !(isBesideTheDead && votingSeats().count() >= 2);
     }
 
     boolean isReadable(Shard shard) {

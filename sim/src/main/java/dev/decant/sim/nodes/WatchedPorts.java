@@ -180,11 +180,17 @@ record WatchedPorts(OwnStore store, Machine machine, SimulatedNetwork.Endpoint e
         return made.get(0);
     }
 
+    /** One of three replicas misses the write. A call that begins with any other requests is left alone. */
     private static void skimp(List<SimulatedNetwork.Exchange> requests, int missed) {
+        boolean areThree = requests.size() == Group.FULL_SEATS
+                && requests.get(2)
+                        .call()
+                        .head()
+                        .replica()
+                        .filter(it -> it.seat() == 2)
+                        .isPresent();
         for (int i = 0; i < requests.size(); i++) {
-            if (i == missed
-                    && requests.size() == Group.FULL_SEATS
-                    && requests.get(1).call().head().replica().orElseThrow().seat() == 1) {
+            if (areThree && i == missed) {
                 requests.get(i).fail("the connection ended");
             } else {
                 requests.get(i).send();

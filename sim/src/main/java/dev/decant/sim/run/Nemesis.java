@@ -43,7 +43,7 @@ final class Nemesis {
         random = world.random();
         store = world.backend();
         longest = ofSeconds(random.oneOf(3, 3, 15, 60));
-        meanGapNanos = ofMillis(random.oneOf(1_000, 4_000, 15_000)).toNanos();
+        meanGapNanos = ofMillis(random.oneOf(1_000, 4_000, 15_000)).toNanos() / (world.hasOwnStore() ? 2 : 1);
         // A lease cannot outlive both a sleep and a wall clock that steps back by just as much. The design says so.
         Runnable clockFault = random.<Runnable>oneOf(this::suspend, this::stepClock);
         storeFaults = world.hasOwnStore()
