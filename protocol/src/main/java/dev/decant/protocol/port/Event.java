@@ -23,6 +23,9 @@ public enum Event {
     SHARD_COMPARED,
     FILL_COPIED,
     FILE_BUILT_AGAIN,
+    REPLICA_CLONED,
+    /** The backstop has found rows that no log or fill had brought. */
+    REPLICAS_DIFFERED,
     DISK_FAILED,
     REPLICA_SET_ASIDE,
 

@@ -136,6 +136,11 @@ public interface StoreLimits {
         return Duration.ofDays(7);
     }
 
+    /** A replica checks and compares all of its rows at least this often. */
+    default Duration backstopEvery() {
+        return Duration.ofDays(14);
+    }
+
     /** The cap on one replica's logs. */
     default long logBytes() {
         return 8L << 30;

@@ -46,6 +46,7 @@ final class Commit {
     private final Map<Shard, Long> lastLogged = new LinkedHashMap<>();
     private final Map<Long, Layout.LogState> logs = new TreeMap<>();
     private Layout.Terms terms;
+    private Optional<Layout.BackstopCursor> backstop = Optional.empty();
 
     Commit(ReplicaState state, PendingRows pending, int apartBytes) {
         this.state = state;
@@ -190,6 +191,11 @@ final class Commit {
         learn(self.seat(), own);
     }
 
+    void moveBackstop(Layout.BackstopCursor to) {
+        backstop = Optional.of(to);
+        batch.put(Column.STATE, Layout.backstopKey(), Tagged.encode(to));
+    }
+
     /** Drops a log's oldest chunk. */
     void trim(long log, long last, LogChunk chunk) {
         batch.delete(Column.LOG, Layout.chunkKey(log, last))
@@ -268,6 +274,7 @@ final class Commit {
     /** Shows what is now synced. */
     void publish() {
         state.put(terms);
+        backstop.ifPresent(state::put);
         logs.forEach(state::put);
         lastLogged.forEach((shard, last) -> state.putLastLogged(shard, terms.log(), last));
         records.values().forEach(state::put);

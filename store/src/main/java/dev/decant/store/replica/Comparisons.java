@@ -69,9 +69,7 @@ final class Comparisons {
         Intake intake = new Intake(core, links, sender);
         return links.callAgain(sender, PeerCalls.COMPARE, new PeerCalls.Compare(shard, at.next))
                 .thenCompose(page -> {
-                    List<Intake.Entry> entries = page.heads().stream()
-                            .map(it -> new Intake.Entry(shard, Origin.REPEATED, it))
-                            .toList();
+                    List<Intake.Entry> entries = Intake.entries(shard, Origin.REPEATED, page.heads());
                     return (page.sealed() ? intake.store(List.of(), List.of(shard)) : intake.obtain(entries))
                             .thenRun(() -> {
                                 if (page.next().isPresent()) {

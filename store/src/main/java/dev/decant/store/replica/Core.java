@@ -9,7 +9,6 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.port.Workers;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -62,13 +61,6 @@ record Core(
 
     boolean isFar(String site) {
         return !site.equals(self().site());
-    }
-
-    /** The other holders of its site that may be voting. */
-    List<Holder> neighbours() {
-        return roster().group().candidatesIn(self().site()).stream()
-                .filter(it -> !it.id().equals(self().id()))
-                .toList();
     }
 
     /** The task is dropped if the run has ended by then. */

@@ -61,9 +61,7 @@ final class Follower {
         }
         Intake intake = new Intake(core, links, sender);
         List<Intake.Entry> bare = new ArrayList<>();
-        batch.changes()
-                .forEach(some ->
-                        some.heads().forEach(it -> bare.add(new Intake.Entry(some.shard(), some.origin(), it))));
+        batch.changes().forEach(some -> bare.addAll(Intake.entries(some.shard(), some.origin(), some.heads())));
         return comparisons
                 .run(sender, batch)
                 .thenCompose(compared -> intake.sift(bare))

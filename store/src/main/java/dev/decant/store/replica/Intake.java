@@ -34,6 +34,10 @@ final class Intake {
         this.sender = sender;
     }
 
+    static List<Entry> entries(Shard shard, Origin origin, List<RowHead> heads) {
+        return heads.stream().map(it -> new Entry(shard, origin, it)).toList();
+    }
+
     CompletableFuture<Sifted> sift(List<Entry> entries) {
         Sifted sifted = new Sifted(new ArrayList<>(), new ArrayList<>());
         return Async.forEach(slices(entries), 1, slice -> sift(slice, sifted)).thenApply(done -> sifted);

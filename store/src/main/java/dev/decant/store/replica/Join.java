@@ -57,8 +57,9 @@ final class Join {
                 .thenCompose(this::meetAll)
                 .thenCompose(met -> isInDoubt() ? lookFurther() : Async.done())
                 .thenRun(this::requireQuorums)
-                .thenCompose(agreed ->
-                        isAdmitted(view) ? Async.done() : core.roster().admit())
+                .thenCompose(agreed -> core.context().isAdmitted(view)
+                        ? Async.done()
+                        : core.roster().admit())
                 .thenCompose(admitted -> stayShut())
                 .thenApply(open -> {
                     requireLatestTerm();
@@ -66,21 +67,19 @@ final class Join {
                 });
     }
 
-    private boolean isAdmitted(Group view) {
-        return view.holder(self).orElse(core.self()).admitted();
-    }
-
     /** Any choice is safe. But only with the latest holders whose terms are out can the answers make a quorum. */
     private CompletableFuture<List<Holder>> chooseNeighbours(Group view) {
-        List<Holder> others = core.neighbours();
-        if (isAdmitted(view) && others.stream().allMatch(Holder::admitted)) {
+        List<Holder> others = core.context().neighbours();
+        if (core.context().isAdmitted(view) && others.stream().allMatch(Holder::admitted)) {
             return CompletableFuture.completedFuture(latestBegun(others, List.of()));
         }
         List<Answer<?>> heard = new ArrayList<>();
         return Async.map(others, it -> Async.bestEffort(ping(it).thenAccept(heard::add)))
                 .thenCompose(asked -> {
                     List<Holder> chosen = latestBegun(others, heard);
-                    return (isAdmitted(view) || isOut(self, heard) ? Async.done() : prepareToSucceed(view, chosen))
+                    return (core.context().isAdmitted(view) || isOut(self, heard)
+                                    ? Async.done()
+                                    : prepareToSucceed(view, chosen))
                             .thenApply(ready -> chosen);
                 });
     }
@@ -195,7 +194,7 @@ final class Join {
                 .map(Answer::from)
                 .filter(it -> !it.admitted())
                 .forEach(it -> predecessors.add(now.admitted(self.site(), it.seat())));
-        if (!isAdmitted(now)) {
+        if (!core.context().isAdmitted(now)) {
             predecessors.add(now.admitted(self.site(), self.seat()));
         }
         return Async.forEach(predecessors, 1, this::meet);

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Every key and value on a replica's disk. Numbers take eight bytes, the highest first. Records are {@link Tagged}.
@@ -32,6 +33,8 @@ import java.util.List;
  *        1 log                        LogState
  *        2 shard                      ShardRecord
  *        3 shard log                  the position of the shard's last entry there
+ *        4                            nothing: it is there while the disk is being made a clone
+ *        5                            BackstopCursor
  * </pre>
  *
  * A shard is its storage and the two ends of its hashes. A storage is the 16 bytes of its id, with the last 12 first. Those
@@ -40,12 +43,15 @@ import java.util.List;
  */
 final class Layout {
     static final byte[] FIRST = {};
-    static final byte[] BEYOND_STATE = {(byte) 0xff};
+    /** After every key, as no byte that follows a storage is so great. */
+    static final byte[] END = HexFormat.of().parseHex("ff".repeat(17));
 
     static final byte TERMS = 0;
     static final byte LOG_STATE = 1;
     static final byte SHARD_RECORD = 2;
     static final byte LAST_LOGGED = 3;
+    static final byte HALF_CLONED = 4;
+    static final byte BACKSTOP = 5;
 
     private static final byte ROW = 0;
     private static final byte CELL = 1;
@@ -79,6 +85,9 @@ final class Layout {
      * @param bytes of the log's chunks on this disk
      */
     record LogState(@Tag(1) long position, @Tag(2) long bytes) {}
+
+    /** @param next absent once the shard is done */
+    record BackstopCursor(@Tag(1) Shard shard, @Tag(2) Optional<Key> next) {}
 
     record Span(byte[] from, byte[] to) {}
 
@@ -214,6 +223,14 @@ final class Layout {
         return new byte[] {TERMS};
     }
 
+    static byte[] halfClonedKey() {
+        return new byte[] {HALF_CLONED};
+    }
+
+    static byte[] backstopKey() {
+        return new byte[] {BACKSTOP};
+    }
+
     static byte[] logStateKey(long log) {
         return ByteBuffer.allocate(1 + Long.BYTES).put(LOG_STATE).putLong(log).array();
     }
@@ -250,6 +267,10 @@ final class Layout {
         return putStorage(out.put(kind), shard.storage())
                 .putLong(shard.range().from())
                 .putLong(shard.range().to());
+    }
+
+    static long orderedAtMillis(Shard shard) {
+        return HexFormat.fromHexDigitsToLong(shard.storage(), 8, 19);
     }
 
     /** Only such an id is read back from a key as it was written. */

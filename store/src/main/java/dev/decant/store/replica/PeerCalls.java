@@ -33,6 +33,12 @@ final class PeerCalls {
 
     static final Call<AskFills, Fills> FILLS = call(26, "fills", AskFills.class, Fills.class);
 
+    static final Call<Nothing, CloneCursor> BEGIN_CLONE = call(27, "begin-clone", Nothing.class, CloneCursor.class);
+    static final Call<CloneCursor, ClonePage> CLONE =
+            call(28, "clone", CloneCursor.class, ClonePage.class).in(Lane.BULK);
+    static final Call<Audit, Audited> AUDIT =
+            call(29, "audit", Audit.class, Audited.class).in(Lane.BULK);
+
     private PeerCalls() {}
 
     private static <Q extends Record, A extends Record> Call<Q, A> call(
@@ -132,4 +138,26 @@ final class PeerCalls {
     record AskFills(@Tag(1) List<Long> buckets, @Tag(2) Optional<Shard> from) {}
 
     record Fills(@Tag(1) List<ShardRecord> filled, @Tag(2) Optional<Shard> next) {}
+
+    record CloneCursor(
+            @Tag(1) long snapshot,
+            @Tag(2) int column,
+            @Tag(3) byte[] from) {}
+
+    record Pair(@Tag(1) byte[] key, @Tag(2) byte[] value) {}
+
+    record ClonePage(@Tag(1) List<Pair> pairs, @Tag(2) Optional<CloneCursor> next) {}
+
+    /** @param digest of the caller's heads from one key up to, and without, another, or to the shard's end */
+    record Audit(
+            @Tag(1) Shard shard,
+            @Tag(2) Key from,
+            @Tag(3) Optional<Key> to,
+            @Tag(4) long digest) {}
+
+    /** @param heads those before {@code next}, or none if their digest is the same */
+    record Audited(
+            @Tag(1) List<RowHead> heads,
+            @Tag(2) Optional<Key> next,
+            @Tag(3) LogVector vector) {}
 }

@@ -4,6 +4,7 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.format.Holder;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
 import java.time.Duration;
@@ -18,13 +19,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
     private static final int MOST_DOUBLINGS = 4;
+    private static final String NOT_OPEN = "its disk is not open yet";
+    /** After so many it joins empty, which is slower, but keeps what it has got through any fault. */
+    private static final int MOST_FAILED_CLONES = 3;
 
     private final ReplicaContext context;
     private final ProtocolLoop loop;
     private @Nullable Opening opening;
-    private String trouble = "its disk is not open yet";
+    private String trouble = NOT_OPEN;
     private boolean isStopped;
     private int failures;
+    private int failedClones;
 
     public Replica(ReplicaContext context) {
         this.context = context;
@@ -51,7 +56,10 @@ public final class Replica {
 
     /** Empty while it votes. Otherwise why it does not, in words for an operator. */
     public String waitingFor() {
-        return opening == null || opening.shown == null ? trouble : opening.shown.waitingFor();
+        if (opening == null || opening.isEnding) {
+            return trouble;
+        }
+        return opening.shown == null ? opening.progress.get() : opening.shown.waitingFor();
     }
 
     /** Done once every change that was queued before is synced or can no longer land, also one of a run that has just ended. */
@@ -71,14 +79,15 @@ public final class Replica {
                 && context.roster().otherSites().isEmpty();
     }
 
-    private void record(Event event) {
-        context.ports().events().record(event, "", context.self() + ": " + trouble);
+    private void record(Event event, String detail) {
+        context.ports().events().record(event, "", context.self() + ": " + detail);
     }
 
     private final class Opening {
         final long begunAt = loop.nanos();
         final CompletableFuture<Void> opened = new CompletableFuture<>();
         final CompletableFuture<Void> ended = new CompletableFuture<>();
+        Supplier<String> progress = () -> trouble;
         boolean isEnding;
 
         @Nullable
@@ -125,16 +134,65 @@ public final class Replica {
                     .now(() -> ReplicaState.read(context.self().id().group(), snapshot))
                     .whenComplete((state, failure) -> snapshot.close())
                     .thenCompose(state -> {
-                        guarded.requireOpen();
-                        Run fresh = new Run(Core.of(context, guarded, state));
-                        run = fresh;
-                        return fresh.open().thenRun(() -> {
-                            guarded.requireOpen();
-                            context.onRun().accept(fresh);
-                            shown = fresh;
-                            fresh.start();
-                        });
+                        if (state.isHalfCloned()) {
+                            discardClone("its node stopped");
+                            return Async.done();
+                        }
+                        if (!state.isEmpty() || failedClones >= MOST_FAILED_CLONES) {
+                            return run(guarded, state);
+                        }
+                        Clone clone = new Clone(context, guarded);
+                        return clone.findSource()
+                                .thenCompose(source ->
+                                        source.isEmpty() ? run(guarded, state) : copy(guarded, clone, source.get()));
                     });
+        }
+
+        CompletableFuture<Void> copy(GuardedDisk guarded, Clone clone, Holder source) {
+            progress = () -> "catching up: it has copied " + clone.copiedBytes() / 1_000_000 + " MB from node "
+                    + source.node().name();
+            return clone.copy(source)
+                    .whenComplete((done, failure) -> {
+                        if (failure != null) {
+                            discardClone(String.valueOf(Async.cause(failure).getMessage()));
+                        }
+                    })
+                    .thenCompose(done -> {
+                        record(
+                                Event.REPLICA_CLONED,
+                                clone.copiedBytes() + " bytes from "
+                                        + source.node().name());
+                        return load(guarded);
+                    });
+        }
+
+        /** The disk was empty before, and has answered nobody since, so nothing can rest on it. */
+        void discardClone(String why) {
+            if (!isEnding) {
+                failedClones++;
+                trouble = "catching up: its copy of a neighbour was cut short: " + why;
+                end(() -> Async.bestEffort(Async.call(
+                        () -> context.ports().disks().delete(context.self().id()))));
+                openAgain();
+            }
+        }
+
+        CompletableFuture<Void> run(GuardedDisk guarded, ReplicaState state) {
+            guarded.requireOpen();
+            Run fresh = new Run(Core.of(context, guarded, state));
+            run = fresh;
+            return fresh.open().thenRun(() -> {
+                guarded.requireOpen();
+                context.onRun().accept(fresh);
+                shown = fresh;
+                failedClones = 0;
+                trouble = NOT_OPEN;
+                fresh.start();
+            });
+        }
+
+        void openAgain() {
+            end().thenRun(() -> loop.after(rest(), Replica.this::open));
         }
 
         CompletableFuture<Void> end() {
@@ -162,7 +220,7 @@ public final class Replica {
             if (failure.kind() == DiskFailure.Kind.DAMAGED && !mayBeOnlyCopy()) {
                 trouble = "its folder is damaged, and is set aside to be rebuilt from the other replicas: "
                         + failure.getMessage();
-                record(Event.REPLICA_SET_ASIDE);
+                record(Event.REPLICA_SET_ASIDE, trouble);
                 // If that fails, the damage is met again.
                 end(() -> Async.bestEffort(Async.call(
                         () -> context.ports().disks().setAside(context.self().id()))));
@@ -174,11 +232,11 @@ public final class Replica {
                         }
                         + failure.getMessage();
                 if (!trouble.equals(before)) {
-                    record(Event.DISK_FAILED);
+                    record(Event.DISK_FAILED, trouble);
                 }
             }
             // Asking for a foreign folder again changes nothing in it, and its lock may have been let go by then.
-            end().thenRun(() -> loop.after(rest(), Replica.this::open));
+            openAgain();
         }
 
         Duration rest() {

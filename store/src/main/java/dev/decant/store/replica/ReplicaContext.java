@@ -1,9 +1,11 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.port.NodePorts;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.Quorums;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -18,4 +20,16 @@ public record ReplicaContext(
         Quorums quorums,
         Roster roster,
         ShardCopier copier,
-        Consumer<LocalReplica> onRun) {}
+        Consumer<LocalReplica> onRun) {
+
+    /** The other holders of its site that may be voting. */
+    List<Holder> neighbours() {
+        return roster.group().candidatesIn(self.site()).stream()
+                .filter(it -> !it.id().equals(self.id()))
+                .toList();
+    }
+
+    boolean isAdmitted(Group view) {
+        return view.holder(self.id()).orElse(self).admitted();
+    }
+}

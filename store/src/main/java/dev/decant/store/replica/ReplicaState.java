@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -31,6 +32,9 @@ final class ReplicaState {
     private LogVector vector = LogVector.EMPTY;
     private LogVector trimmed = LogVector.EMPTY;
 
+    private Optional<Layout.BackstopCursor> backstop = Optional.empty();
+    private boolean isHalfCloned;
+
     private ReplicaState(long group) {
         this.group = group;
     }
@@ -42,11 +46,7 @@ final class ReplicaState {
             state.put(new ShardRecord(Shard.ofCatalog(group), ShardState.FILLED, "", Lineage.NONE, LogVector.EMPTY));
         }
         List<Disk.Entry> entries = new ArrayList<>();
-        disk.scan(
-                Disk.Column.STATE,
-                Layout.FIRST,
-                Layout.BEYOND_STATE,
-                (key, value) -> entries.add(new Disk.Entry(key, value)));
+        disk.scan(Disk.Column.STATE, Layout.FIRST, Layout.END, (key, value) -> entries.add(new Disk.Entry(key, value)));
         try {
             entries.forEach(it -> state.take(it.key(), it.value()));
         } catch (Unavailable e) {
@@ -62,12 +62,31 @@ final class ReplicaState {
             case Layout.SHARD_RECORD -> put(Tagged.decode(ShardRecord.class, value));
             case Layout.LAST_LOGGED ->
                 putLastLogged(Layout.shardOf(group, key), Layout.lastNumber(key), Layout.lastNumber(value));
+            case Layout.HALF_CLONED -> isHalfCloned = true;
+            case Layout.BACKSTOP -> put(Tagged.decode(Layout.BackstopCursor.class, value));
             default -> throw new Unavailable("a later release of Decant has written to it");
         }
     }
 
     long group() {
         return group;
+    }
+
+    /** A term is the first thing that a replica writes, and a clone brings the terms of its source. */
+    boolean isEmpty() {
+        return terms.equals(Layout.Terms.NONE);
+    }
+
+    boolean isHalfCloned() {
+        return isHalfCloned;
+    }
+
+    Optional<Layout.BackstopCursor> backstop() {
+        return backstop;
+    }
+
+    int shardCount() {
+        return records.size();
     }
 
     Layout.Terms terms() {
@@ -128,6 +147,10 @@ final class ReplicaState {
 
     LogVector lastLogged(Shard shard) {
         return lastLogged.getOrDefault(shard, LogVector.EMPTY);
+    }
+
+    void put(Layout.BackstopCursor changed) {
+        backstop = Optional.of(changed);
     }
 
     void put(Layout.Terms changed) {

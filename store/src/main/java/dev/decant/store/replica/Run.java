@@ -31,6 +31,7 @@ final class Run implements LocalReplica {
     private final Subscriptions subscriptions;
     private final StreamSender sender;
     private final LogTrimmer trimmer;
+    private final Backstop backstop;
     private final Vote vote;
 
     Run(Core core) {
@@ -46,10 +47,13 @@ final class Run implements LocalReplica {
                 () -> new PeerCalls.Standing(
                         subscriptions.hears(), core.state().fills().total()));
         trimmer = new LogTrimmer(core);
+        backstop = new Backstop(core, links, coverage);
         vote = new Vote(core, () -> new Join(core, links, follower, fills, this::voice));
 
         new ClientCalls(core).serve(handlers, coverage);
         new PeerAnswers(core).serve(handlers);
+        new CloneSource(core).serve(handlers);
+        backstop.serve(handlers);
         sender.serve(handlers);
         vote.serve(handlers);
         core.queue().afterEachSync(commit -> {
@@ -66,6 +70,7 @@ final class Run implements LocalReplica {
 
     void start() {
         trimmer.start();
+        backstop.start();
         // Streams beside the first attempt would only fetch the same rows twice more.
         vote.joinIfNeeded().thenRun(() -> core.after(Duration.ZERO, this::watchRoster));
     }

@@ -37,6 +37,10 @@ final class Snapshot implements ReplicaSnapshot {
         records = state.share();
     }
 
+    DiskSnapshot raw() {
+        return snapshot;
+    }
+
     RowView rows() {
         return rows;
     }

@@ -63,7 +63,7 @@ final class Subscriptions implements Subscription.Owner {
                 near,
                 isReplaced
                         ? List.of()
-                        : core.neighbours().stream().map(Holder::id).toList(),
+                        : core.context().neighbours().stream().map(Holder::id).toList(),
                 id -> subscribe(
                         home, () -> core.roster().group().holder(id).stream().toList()));
         keep(

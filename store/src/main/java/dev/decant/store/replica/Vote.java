@@ -22,7 +22,7 @@ final class Vote {
     /** What the disk keeps in the machine's memory, beside its count of syncs. */
     record Note(@Tag(1) Term term, @Tag(2) boolean voting) {}
 
-    private static final byte[] NOT_VOTING = Tagged.encode(new Note(Term.NONE, false));
+    static final byte[] NOT_VOTING = Tagged.encode(new Note(Term.NONE, false));
 
     private final Core core;
     private final long run;

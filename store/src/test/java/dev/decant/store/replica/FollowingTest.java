@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Lineage;
@@ -174,6 +175,38 @@ class FollowingTest {
         assertThat(group.node(0).disk.column(Disk.Column.LOG)).isEmpty();
         assertThat(group.node(3).disk.column(Disk.Column.LOG)).isNotEmpty();
         assertThat(group.events).doesNotContain(Event.SHARD_COMPARED);
+    }
+
+    @Test
+    void theBackstopMendsAndReportsOnlyWhatNoLogHas() {
+        group = new TestGroup(1, 2, 3, new StoreLimits() {
+            @Override
+            public Duration backstopEvery() {
+                return ofMinutes(2);
+            }
+
+            @Override
+            public int pageBytes() {
+                return 100;
+            }
+        });
+        group.loop.pass(ofMinutes(1));
+        for (int i = 0; i < 40; i++) {
+            writeOnlyTo(i % 6);
+            group.loop.pass(ofMillis(200));
+        }
+        assertThat(group.events).doesNotContain(Event.REPLICAS_DIFFERED);
+
+        List<Row> strays = group.rows("stray", 20, 10);
+        group.loop.await(group.node(4).run().load(List.of(new Piece(SHARD, strays)), Optional.empty()));
+        strays.forEach(it -> group.awaitEverywhere(it, ofMinutes(2)));
+        assertThat(group.events).contains(Event.REPLICAS_DIFFERED).doesNotContain(Event.CORRUPT_ROW);
+
+        Row rotten = new Row(Key.of("rotten"), 1, strays.get(0).cell());
+        group.loop.await(group.node(4).run().load(List.of(new Piece(SHARD, List.of(rotten))), Optional.empty()));
+        group.loop.pass(ofSeconds(30));
+        assertThat(group.events).contains(Event.CORRUPT_ROW);
+        assertThat(group.node(3).has(SHARD, rotten)).isFalse();
     }
 
     @Test

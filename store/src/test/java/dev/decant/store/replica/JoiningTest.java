@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Term;
@@ -84,6 +86,52 @@ class JoiningTest {
             group.awaitVotes(SOON);
             assertThat(a.run().voice().term()).isGreaterThan(before);
             assertThat(a.run().shard(SHARD).state()).isEqualTo(ShardState.FILLED);
+        }
+    }
+
+    @Test
+    void anEmptiedReplicaClonesANeighbourAndLogsNothingAnew() {
+        List<Row> rows = group.rows("k", 100, 30_000);
+        loop.await(group.write("site0", rows));
+        loop.pass(ofSeconds(5));
+        LogVector before = a.run().vector();
+        a.loseDisk();
+        a.start();
+        group.awaitVotes(SOON);
+        assertThat(a.run().vector()).isEqualTo(before);
+        assertThat(a.ask(
+                                ReplicaCalls.READ,
+                                new ReplicaCalls.Read(
+                                        SHARD, List.of(rows.get(99).key()), false))
+                        .rows())
+                .containsExactly(rows.get(99));
+        assertThat(rows).allMatch(it -> a.has(SHARD, it));
+    }
+
+    @Test
+    void aCloneThatIsCutShortAtAnySyncLeavesNoGap() {
+        for (int cut = 0; cut < 30; cut++) {
+            TestGroup small = new TestGroup(cut, 1, 3, new TinyLimits(1 << 20));
+            List<Row> rows = small.rows("k", 20, 70);
+            rows.forEach(it -> small.loop.await(small.write("site0", List.of(it))));
+            Node node = small.node(0);
+            node.loseDisk();
+            node.disk.syncs = 0;
+            node.start();
+            int syncs = 1 + cut / 2;
+            small.loop.until(() -> node.disk.syncs >= syncs || node.votes(), SOON);
+            List<Node> struck = cut % 2 == 0 ? List.of(node) : small.nodes.subList(1, 3);
+            struck.forEach(Node::losePower);
+            struck.forEach(Node::start);
+            small.awaitVotes(ofSeconds(5));
+            assertThat(rows).allMatch(it -> node.has(SHARD, it));
+            assertThat(small.loop
+                            .await(node.run().snapshot())
+                            .loggedBeyond(SHARD, LogVector.EMPTY, 100)
+                            .orElseThrow()
+                            .keys())
+                    .hasSize(20);
+            assertThat(small.bugs).isEmpty();
         }
     }
 

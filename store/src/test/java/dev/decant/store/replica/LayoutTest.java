@@ -44,6 +44,8 @@ class LayoutTest {
         assertThat(hex(Layout.indexKey(SOME, 2, 3)))
                 .isEqualTo("01" + SHARD_BYTES + "0000000000000002" + "0000000000000003");
         assertThat(hex(Layout.termsKey())).isEqualTo("00");
+        assertThat(hex(Layout.halfClonedKey())).isEqualTo("04");
+        assertThat(hex(Layout.backstopKey())).isEqualTo("05");
         assertThat(hex(Layout.logStateKey(2))).isEqualTo("01" + "0000000000000002");
         assertThat(hex(Layout.recordKey(SOME))).isEqualTo("02" + SHARD_BYTES);
         assertThat(hex(Layout.lastLoggedKey(SOME, 2))).isEqualTo("03" + SHARD_BYTES + "0000000000000002");

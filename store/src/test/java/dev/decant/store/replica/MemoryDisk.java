@@ -190,7 +190,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
 
     @Override
     public long usedBytes() {
-        return sizeOf(Column.ROWS, Layout.FIRST, Layout.BEYOND_STATE);
+        return sizeOf(Column.ROWS, Layout.FIRST, Layout.END);
     }
 
     @Override

@@ -1,0 +1,153 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Peers;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Term;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskBatch;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes an empty disk a copy of a neighbour's at one moment. That is as good as an old disk of its own, so it then joins as
+ * any other. It could also join empty, but would then log every row anew, and all its followers would hear of each.
+ *
+ * <p>The replica answers no call meanwhile. A neighbour that has to join needs its answer, so the clone gives way to that.
+ */
+final class Clone {
+    /** In the order of copying. A column's place here is its number in calls. */
+    static final List<Disk.Column> COLUMNS = List.of(Disk.Column.ROWS, Disk.Column.LOG, Disk.Column.STATE);
+
+    private static final int FILES_AT_ONCE = 2;
+
+    private final ReplicaContext context;
+    private final GuardedDisk disk;
+    private final Queue<CompletableFuture<Void>> storing = new ArrayDeque<>();
+    private List<Disk.Entry> rows = new ArrayList<>();
+    private Optional<PeerCalls.CloneCursor> next = Optional.empty();
+    private long gatheredBytes;
+    private long copiedBytes;
+    private boolean isInTheWay;
+    private boolean hasEnded;
+
+    Clone(ReplicaContext context, GuardedDisk disk) {
+        this.context = context;
+        this.disk = disk;
+    }
+
+    long copiedBytes() {
+        return copiedBytes;
+    }
+
+    /** A neighbour that votes, unless another is waiting for this replica. */
+    CompletableFuture<Optional<Holder>> findSource() {
+        return askNeighbours()
+                .thenApply(heard -> isAwaited(heard)
+                        ? Optional.empty()
+                        : heard.stream()
+                                .filter(it -> it.voice().voting())
+                                .findFirst()
+                                .map(Answer::from));
+    }
+
+    private CompletableFuture<List<Answer<?>>> askNeighbours() {
+        List<Answer<?>> heard = new ArrayList<>();
+        Duration timeout = context.limits().probeEvery();
+        return Async.map(
+                        context.neighbours(),
+                        it -> Async.bestEffort(peers().call(it, PeerCalls.PING, Call.NOTHING, timeout)
+                                .thenAccept(heard::add)))
+                .thenApply(asked -> heard);
+    }
+
+    private boolean isAwaited(List<Answer<?>> heard) {
+        return context.isAdmitted(context.roster().group())
+                && heard.stream()
+                        .anyMatch(it -> it.from().admitted() && !it.voice().voting());
+    }
+
+    private void watchNeighbours() {
+        context.ports().loop().after(context.limits().probeEvery(), () -> {
+            if (!hasEnded) {
+                askNeighbours().thenAccept(heard -> {
+                    isInTheWay = isAwaited(heard);
+                    watchNeighbours();
+                });
+            }
+        });
+    }
+
+    /** If it fails, or the process dies, the disk says that it is half a clone, and must be emptied again. */
+    CompletableFuture<Void> copy(Holder source) {
+        Duration timeout = context.limits().callTimeout();
+        disk.vouch(Vote.NOT_VOTING);
+        watchNeighbours();
+        return disk.write(new DiskBatch().put(Disk.Column.STATE, Layout.halfClonedKey(), Layout.FIRST))
+                .thenCompose(marked -> peers().call(source, PeerCalls.BEGIN_CLONE, Call.NOTHING, timeout))
+                .thenAccept(begun -> next = Optional.of(begun.body()))
+                .thenCompose(begun -> Async.repeatWhile(
+                        () -> next.isPresent(),
+                        () -> peers().call(source, PeerCalls.CLONE, next.orElseThrow(), timeout)
+                                .thenCompose(it -> take(it.body()))))
+                .thenCompose(read -> Futures.all(storing))
+                .thenCompose(stored -> disk.write(new DiskBatch().delete(Disk.Column.STATE, Layout.halfClonedKey())))
+                .whenComplete((done, failure) -> hasEnded = true);
+    }
+
+    /** Done once there is room for the next page, which is read while this one is stored. */
+    private CompletableFuture<Void> take(PeerCalls.ClonePage page) {
+        disk.requireOpen();
+        if (isInTheWay) {
+            throw new Unavailable("a neighbour needs this replica for its own join");
+        }
+        int column = next.orElseThrow().column();
+        next = page.next();
+        boolean isLast = next.filter(it -> it.column() == column).isEmpty();
+        long bytes = page.pairs().stream()
+                .mapToLong(it -> (long) it.key().length + it.value().length)
+                .sum();
+        copiedBytes += bytes;
+        if (COLUMNS.get(column) != Disk.Column.ROWS) {
+            DiskBatch batch = new DiskBatch();
+            page.pairs().forEach(it -> batch.put(COLUMNS.get(column), it.key(), asOwn(COLUMNS.get(column), it)));
+            storing.add(page.pairs().isEmpty() ? Async.done() : disk.write(batch));
+        } else {
+            page.pairs().forEach(it -> rows.add(new Disk.Entry(it.key(), it.value())));
+            gatheredBytes += bytes;
+            if (!rows.isEmpty() && (isLast || gatheredBytes >= context.limits().gatheredBytes())) {
+                storing.add(ingest(rows));
+                rows = new ArrayList<>();
+                gatheredBytes = 0;
+            }
+        }
+        return Async.repeatWhile(() -> storing.size() > (isLast ? 0 : FILES_AT_ONCE), storing::remove);
+    }
+
+    private CompletableFuture<Void> ingest(List<Disk.Entry> entries) {
+        return context.ports().workers().now(() -> disk.stage(entries)).thenCompose(file -> disk.ingest(List.of(file)));
+    }
+
+    /** It knows the terms that the neighbour knew, but has neither that one's own term nor its log. */
+    private static byte[] asOwn(Disk.Column column, PeerCalls.Pair pair) {
+        if (column != Disk.Column.STATE || !Arrays.equals(pair.key(), Layout.termsKey())) {
+            return pair.value();
+        }
+        return Tagged.encode(new Layout.Terms(
+                Term.NONE, Tagged.decode(Layout.Terms.class, pair.value()).known(), 0));
+    }
+
+    private Peers peers() {
+        return context.quorums().peers();
+    }
+}

@@ -1,0 +1,99 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.replica.PeerCalls.ClonePage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps a snapshot for each {@link Clone} that is being made of this replica, and gives it out page by page. */
+final class CloneSource {
+    private static final int MOST_CLONES = 4;
+    /** A snapshot keeps purged rows on the disk, so it is closed once nobody has asked for this many timeouts. */
+    private static final int IDLE_TIMEOUTS = 6;
+
+    private static final class Session {
+        final CompletableFuture<Snapshot> snapshot;
+        boolean wasAsked;
+
+        Session(CompletableFuture<Snapshot> snapshot) {
+            this.snapshot = snapshot;
+        }
+    }
+
+    private final Core core;
+    private final Map<Long, Session> sessions = new LinkedHashMap<>();
+
+    CloneSource(Core core) {
+        this.core = core;
+    }
+
+    void serve(Handlers handlers) {
+        handlers.on(PeerCalls.BEGIN_CLONE, (site, nothing) -> CompletableFuture.completedFuture(begin()));
+        handlers.on(PeerCalls.CLONE, (site, at) -> page(at));
+    }
+
+    private PeerCalls.CloneCursor begin() {
+        if (sessions.size() == MOST_CLONES) {
+            end(sessions.keySet().iterator().next());
+        }
+        long id = core.loop().random().nextLong();
+        sessions.put(id, new Session(core.snapshot()));
+        endOnceIdle(id);
+        return new PeerCalls.CloneCursor(id, 0, Layout.FIRST);
+    }
+
+    private void endOnceIdle(long id) {
+        core.after(core.limits().callTimeout().multipliedBy(IDLE_TIMEOUTS), () -> {
+            Session session = sessions.get(id);
+            if (session != null && session.wasAsked) {
+                session.wasAsked = false;
+                endOnceIdle(id);
+            } else {
+                end(id);
+            }
+        });
+    }
+
+    private void end(long id) {
+        Optional.ofNullable(sessions.remove(id)).ifPresent(it -> it.snapshot.thenAccept(Snapshot::close));
+    }
+
+    private CompletableFuture<ClonePage> page(PeerCalls.CloneCursor at) {
+        Session session = sessions.get(at.snapshot());
+        if (session == null || at.column() < 0 || at.column() >= Clone.COLUMNS.size()) {
+            throw new Unavailable("it no longer has the snapshot that was being copied");
+        }
+        session.wasAsked = true;
+        return session.snapshot
+                .thenCompose(snapshot -> core.workers().now(() -> read(snapshot, at)))
+                .thenApply(page -> {
+                    if (page.next().isEmpty()) {
+                        end(at.snapshot());
+                    }
+                    return page;
+                });
+    }
+
+    private ClonePage read(Snapshot snapshot, PeerCalls.CloneCursor at) {
+        List<PeerCalls.Pair> pairs = new ArrayList<>();
+        List<PeerCalls.CloneCursor> next = new ArrayList<>(1);
+        long[] room = {core.limits().pageBytes()};
+        snapshot.raw().scan(Clone.COLUMNS.get(at.column()), at.from(), Layout.END, (key, value) -> {
+            if (room[0] <= 0) {
+                next.add(new PeerCalls.CloneCursor(at.snapshot(), at.column(), key));
+                return false;
+            }
+            room[0] -= key.length + value.length;
+            return pairs.add(new PeerCalls.Pair(key, value));
+        });
+        if (next.isEmpty() && at.column() + 1 < Clone.COLUMNS.size()) {
+            next.add(new PeerCalls.CloneCursor(at.snapshot(), at.column() + 1, Layout.FIRST));
+        }
+        return new ClonePage(pairs, next.stream().findFirst());
+    }
+}
