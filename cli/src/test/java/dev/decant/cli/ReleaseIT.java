@@ -46,10 +46,7 @@ class ReleaseIT {
                 dir.resolve("trial.yaml"), TOPOLOGY.replace("HOST", host).replace("DIR", dir.toString()));
         sh("mkdir opt && tar -xzf " + ARCHIVE + " -C opt --strip-components 1");
         assertThat(sh("decant lab --help")).contains("  load ", "  check ").doesNotContain("  sim ", "  faults ");
-        sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/" + host + " etc");
-
-        sh("etc/control start --founding storage && etc/control wait storage");
-        sh("decant init --config etc/home-mover-1/config.json");
+        found(host);
         sh("etc/control start && etc/control wait");
 
         sh("decant table create t --placement hot && decant doc put t key '{\"stars\":5}'");
@@ -68,12 +65,19 @@ class ReleaseIT {
                 .contains("ring main had other nodes");
     }
 
-    private String sh(String command) throws IOException, InterruptedException {
+    void found(String host) throws Exception {
+        sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/" + host + " etc");
+        sh("etc/control start --founding storage && etc/control wait storage");
+        sh("decant init --config etc/home-mover-1/config.json");
+    }
+
+    String sh(String command) throws IOException, InterruptedException {
         ProcessBuilder shell = new ProcessBuilder("bash", "-c", command)
                 .directory(dir.toFile())
                 .redirectErrorStream(true);
         shell.environment().merge("PATH", dir.resolve("opt/bin").toString(), (path, bin) -> bin + ":" + path);
         shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        shell.environment().remove("DECANT_STORE");
         shell.environment().put("DECANT_DIR", "rendered");
         Process process = shell.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

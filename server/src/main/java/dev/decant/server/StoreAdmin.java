@@ -16,11 +16,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What an operator asks of the nodes themselves, since it is needed while no server runs. Each method blocks. */
 public final class StoreAdmin implements AutoCloseable {
-    private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(60);
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     /** @param waitingFor why it is not ready or did not answer, or empty */
     public record NodeState(NodeRef node, boolean answered, String waitingFor) {}
@@ -32,10 +33,21 @@ public final class StoreAdmin implements AutoCloseable {
         this.store = config.open(loop, site, lease, (event, subject, detail) -> {});
     }
 
-    /** Gives the cluster's id. It adds only what is missing. */
+    /** Gives the cluster's id. It adds only what is missing, and waits a while for nodes that are still starting. */
     public String found(List<String> sites, FoundingPlan plan) {
         List<Placement> placements =
                 plan.placements().stream().map(FoundingPlan.Planned::placement).toList();
+        loop.await(() -> Async.map(
+                plan.nodes(),
+                node -> patiently(
+                        () -> store.quorums()
+                                .peers()
+                                .call(
+                                        node,
+                                        NodeCalls.GREET,
+                                        Call.NOTHING,
+                                        store.limits().callTimeout()),
+                        loop.nanos())));
         return idOf(
                 loop.await(() -> new ClusterFounder(store).found(sites, plan.nodes(), plan.catalogRing(), placements)));
     }
@@ -64,15 +76,15 @@ public final class StoreAdmin implements AutoCloseable {
                         .flatMap(it -> it.holders().stream())
                         .map(Holder::node))));
         long began = loop.nanos();
-        return loop.await(() -> nodesOnceKnown(began).thenCompose(all -> tellToGoOn(all.stream())));
+        return loop.await(
+                () -> patiently(store.directory()::nodes, began).thenCompose(all -> tellToGoOn(all.stream())));
     }
 
-    private CompletableFuture<List<NodeRef>> nodesOnceKnown(long began) {
-        return store.directory()
-                .nodes()
-                .exceptionallyCompose(failure -> loop.nanos() - began > CATALOG_PATIENCE.toNanos()
+    private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> step, long began) {
+        return step.get()
+                .exceptionallyCompose(failure -> loop.nanos() - began > PATIENCE.toNanos()
                         ? CompletableFuture.failedFuture(failure)
-                        : Async.sleep(loop, store.limits().retryAfter()).thenCompose(rested -> nodesOnceKnown(began)));
+                        : Async.sleep(loop, store.limits().retryAfter()).thenCompose(rested -> patiently(step, began)));
     }
 
     private CompletableFuture<List<NodeState>> tellToGoOn(Stream<NodeRef> nodes) {
