@@ -1,6 +1,6 @@
 # A deleted table needs its dead mirror
 
-**Open.**
+**Closed** by [1413](1413-a-deleted-table-that-cannot-be-read.md).
 
 **How it showed.** An outside tester saw it by reading. A table is deleted while its mirror is live, and the mirror's ring dies. The export fails, although the primary is whole. No answer is wrong, but `retain` runs on.
 

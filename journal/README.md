@@ -592,5 +592,9 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1390](1390-what-all-the-fixes-cost.md) What all the fixes cost.
 - [1391](1391-the-last-runs.md) The last runs.
 - [1410](1410-each-pause-has-an-id.md) Each pause has an id.
+- [1411](1411-every-answer-to-a-key-is-kept.md) Every answer to a key is kept.
+- [1412](1412-a-batch-counts-by-the-tables-facts.md) A batch counts by the table's facts.
+- [1413](1413-a-deleted-table-that-cannot-be-read.md) A deleted table that cannot be read.
+- [1414](1414-a-deletion-that-retained-nothing.md) A deletion that retained nothing.
 - [1400](1400-a-store-of-our-own.md) A store of our own: why Cassandra goes, and the formats.
 - [1480](1480-the-catalog-on-groups.md) The catalog on groups: erasures, and fences by lease.

@@ -108,6 +108,7 @@ paths:
         - {name: segment, in: query, description: "Which part, from 0.", schema: {type: integer, minimum: 0, default: 0}}
         - $ref: "#/components/parameters/tableId"
         - {name: exact, in: query, description: "Give each `doc` as a string that holds its text byte for byte, for a backup.", schema: {type: boolean, default: false}}
+        - {name: primaryOnly, in: query, description: "With `deleted`: do without a mirror that is dead, and without any write that only it still has.", schema: {type: boolean, default: false}}
         - {name: deleted, in: query, description: "Scan a deleted table that is still retained: without `tableId`, the latest such. Takes an operator.", schema: {type: boolean, default: false}}
       responses:
         "200":
@@ -226,7 +227,7 @@ paths:
       x-role: operator
       parameters:
         - {name: id, in: query, description: "With it, nothing is created: the call gets `404` unless that table is there. A restore asks so whether its key created the table.", schema: {$ref: "#/components/schemas/TableId"}}
-        - {name: Idempotency-Key, in: header, description: "Once the table that this key created or found has been deleted, a repeat gets `409`, and does not create it again.", schema: {type: string}}
+        - {name: Idempotency-Key, in: header, description: "Once the table that this key created or found has been deleted, a repeat gets `409`, and does not create it again. A key that was refused stays refused. With a key, a name is used again only while every site answers.", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -321,7 +322,7 @@ paths:
       x-role: operator
       parameters:
         - $ref: "#/components/parameters/tableId"
-        - {name: Idempotency-Key, in: header, description: "A repeat with the same key gives the same move on any server that knows of it, which in the same site is at once. With another body it gets `409`.", schema: {type: string}}
+        - {name: Idempotency-Key, in: header, description: "A repeat with the same key gives the same move on any server that knows of it, which in the same site is at once. With another body it gets `409`. A key that was refused stays refused, but for `table-not-ready`.", schema: {type: string}}
       requestBody:
         content:
           application/json:

@@ -194,22 +194,18 @@ class ExitCodesTest {
 
     @Test
     void aBatchsCancelIsNotDoneUntilEverySiteHasDoneIt() {
-        String batch =
-                " {'name':'b','state':'cancelled','moves':{'total':1,'cancelled':1},'progress':{},'problems':[]}";
-        String table =
-                "200 {'tables':[{'name':'t','move':" + MOVE.replace("'m'", "'back'") + "'%s','kind':'cancel'}}]}";
-        answers("GET /v1/batches/b", "200" + batch);
-        answers("POST /v1/batches/b/cancel", "202" + batch);
-        answers("GET /v1/moves", "200 {'moves':[" + MOVE + "'superseded','to':" + STORAGE + "}]}");
+        String batch = " {'name':'b','state':'%s','moves':{'total':1,'%s':1},'progress':{},'problems':[]}";
+        String cancelling = batch.formatted("cancelling", "moving");
+        answers("POST /v1/batches/b/cancel", "202" + cancelling);
 
-        answers("GET /v1/tables", table.formatted("consistent"));
+        answers("GET /v1/batches/b", "200" + cancelling);
         decant("batch cancel b -y --timeout 1s --json").exits(STILL_RUNNING);
-        answers("GET /v1/tables", table.formatted("created"), table.formatted("purged"));
+        answers(
+                "GET /v1/batches/b",
+                "200" + cancelling,
+                "200" + cancelling,
+                "200" + batch.formatted("cancelled", "cancelled"));
         decant("batch cancel b -y --wait --json").exits(OK);
-        answers("GET /v1/tables", "200 {'tables':[]}");
-        decant("batch cancel b -y --wait --json").exits(OK);
-        answers("GET /v1/tables", table.formatted("consistent").replace("'cancel'", "'move','from':" + STORAGE));
-        decant("batch cancel b -y --wait --json").exits(FAILED);
     }
 
     @Test

@@ -60,6 +60,11 @@ public final class Documents {
         return listing(segment(segment, segments).query("deleted", true));
     }
 
+    /** Like {@link #scanDeleted}, without the table's mirrors. It lacks any write that its primary has lost with its disks. */
+    public Listing<Document> scanDeletedPrimary(int segment, int segments) {
+        return listing(segment(segment, segments).query("deleted", true).query("primaryOnly", true));
+    }
+
     private Request segment(int segment, int segments) {
         return Request.get("tables", table, "docs")
                 .query("tableId", tableId)

@@ -1,13 +1,26 @@
 package dev.decant.protocol;
 
+import dev.decant.protocol.row.Coded;
+
 /** A request was refused, and nothing changed. The code is stable; the message says what to change. */
 public final class RequestRefused extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    public enum Kind {
-        INVALID,
-        NOT_FOUND,
-        CONFLICT
+    public enum Kind implements Coded {
+        INVALID(1),
+        NOT_FOUND(2),
+        CONFLICT(3);
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     private final Kind kind;

@@ -216,7 +216,7 @@ class StoriesTest {
                 export at east-s1
                 """, 1, null);
         assertThat(told).contains("drop retain 1h\n  ok\n").doesNotContain(Story.BROKEN);
-        assumeTrue(told.contains("k=1"), "expected to fail: the export needs both storages");
+        assertThat(told).contains("k=1");
     }
 
     /**
@@ -286,7 +286,7 @@ class StoriesTest {
                 create hot/1 key found at west-s1
                 """, 1, null);
         assertThat(told).contains("at east-s2\n  refused: table-deleted");
-        assumeTrue(told.contains("at west-s1\n  refused"), "expected to fail: west has not heard of the key");
+        assertThat(told).contains("at west-s1\n  refused");
     }
 
     @Test
@@ -300,7 +300,7 @@ class StoriesTest {
                 create hot/2 key late at east-s2
                 """, 1, null);
         assertThat(told).contains("key late\n  refused: table-exists");
-        assumeTrue(told.contains("at east-s2\n  refused"), "expected to fail: a refused creation's key is not kept");
+        assertThat(told).contains("at east-s2\n  refused");
     }
 
     private static List<String> storiesThatCatch(String rule) throws IOException {

@@ -2,13 +2,8 @@ package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
-import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Batch;
 import dev.decant.client.Batches;
-import dev.decant.client.Call;
-import dev.decant.client.Move;
-import dev.decant.client.Table;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -62,59 +57,8 @@ public final class BatchVerbs {
             @Mixin ChangeSession.Destructive change) {
         if (change.proceedsTo("cancel " + unfinishedMoves(change, name) + ", and erase what they have copied")) {
             Batch batch = batches(change).cancel(name).execute();
-            change.show(watch.isAsked() ? followCancels(change, watch, name) : batch, BatchText::details);
+            change.show(watch.isAsked() ? follow(change, watch, name) : batch, BatchText::details);
         }
-    }
-
-    /** A batch ends once it has ordered its cancels. Its tables need their destination until every site has done those. */
-    private static Batch followCancels(CommandSession session, ProgressWatcher watch, String name) {
-        Batch batch = follow(session, watch, name);
-        if (batch.moves().cancelled() == 0) {
-            return batch;
-        }
-        int promoted = 0;
-        for (Move move : session.client().moves().listOfBatch(name)) {
-            promoted += move.isPromotedEverywhere() || staysAfterAll(session, watch, move) ? 1 : 0;
-        }
-        if (promoted > batch.moves().promoted()) {
-            throw ExitCode.FAILED.because(
-                    Units.count(promoted - batch.moves().promoted(), "move")
-                            + " that the batch counts as cancelled took effect: a later order outranked the cancel. See: decant move list");
-        }
-        return batch;
-    }
-
-    /** Waits for the move's table. A site that had not heard of the cancel may have promoted the move, and ordered another. */
-    private static boolean staysAfterAll(CommandSession session, ProgressWatcher watch, Move move) {
-        return watch.until(
-                        session.terminal(),
-                        latestMove(session, move.table()),
-                        latest -> latest.map(it -> hasEnded(move, it)).orElse(true),
-                        latest -> new Reading("cancelling", null, "until every site has done so for " + move.table()))
-                .filter(latest -> move.to().equals(latest.isUndoing() ? latest.to() : latest.from())
-                        || latest.id().equals(move.id()))
-                .isPresent();
-    }
-
-    /** Empty if the table is gone. */
-    private static Call<Optional<Move>> latestMove(CommandSession session, String table) {
-        return session.client()
-                .tables()
-                .list(table)
-                .pageSize(1)
-                .page(null)
-                .map(page -> page.items().stream()
-                        .filter(it -> it.name().equals(table))
-                        .findFirst()
-                        .map(Table::move));
-    }
-
-    /** A later move may be held, but its sweep tells as much as a promotion: every server has looked again. */
-    private static boolean hasEnded(Move move, Move latest) {
-        return latest.isPromotedEverywhere()
-                || (!latest.isUndoing()
-                        && !latest.id().equals(move.id())
-                        && latest.state().hasReached(Move.State.COPIED));
     }
 
     static void report(CommandSession session, ProgressWatcher.IfAsked watch, Batch batch) {

@@ -106,6 +106,13 @@ public final class DocVerbs {
             // by mistake. Not measured; journal 0250.
             @Option(names = "--deleted", description = "Read a deleted table of this name, while it is retained.")
                     boolean deleted,
+            // Reads a deleted table whose mirror is dead. Off, since it lacks any write that only the mirror still has.
+            // Turn it on if that ring is gone for good. Not measured; journal 1413.
+            @Option(
+                            names = "--primary-only",
+                            description =
+                                    "With --deleted: do without a dead mirror, and any write that only it still has.")
+                    boolean primaryOnly,
             @Option(
                             names = "--id",
                             paramLabel = "ID",
@@ -113,9 +120,19 @@ public final class DocVerbs {
                     String id,
             @Mixin CommandSession session)
             throws IOException {
+        if (primaryOnly && !deleted) {
+            throw ExitCode.USAGE.because("--primary-only needs --deleted");
+        }
         Documents documents = session.client().documents(table, id == null ? idOf(session, table, deleted) : id);
         var tally = new DocumentCounter();
-        var export = new Export(deleted ? documents::scanDeleted : documents::scan, Export.START, tally);
+        if (primaryOnly) {
+            session.terminal()
+                    .note("The mirror is not read, so this lacks any write that the primary has lost with its disks.");
+        }
+        var export = new Export(
+                primaryOnly ? documents::scanDeletedPrimary : deleted ? documents::scanDeleted : documents::scan,
+                Export.START,
+                tally);
         if (LocalPath.isStandardStream(file)) {
             export.to(session.terminal()::print);
             session.terminal().note("Exported " + tally.total() + ".");

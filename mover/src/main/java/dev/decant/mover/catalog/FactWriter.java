@@ -23,6 +23,7 @@ public final class FactWriter implements FactRecorder {
     private final Catalog catalog;
     private final CatalogIndexes indexes;
     private final OrderArchive history;
+    private final AnswerArchive answers;
     private final MoverNotifications notifications;
     private final EventListener events;
 
@@ -30,11 +31,13 @@ public final class FactWriter implements FactRecorder {
             Catalog catalog,
             CatalogIndexes indexes,
             OrderArchive history,
+            AnswerArchive answers,
             MoverNotifications notifications,
             EventListener events) {
         this.catalog = catalog;
         this.indexes = indexes;
         this.history = history;
+        this.answers = answers;
         this.notifications = notifications;
         this.events = events;
     }
@@ -69,11 +72,15 @@ public final class FactWriter implements FactRecorder {
                 .thenApply(filed -> null);
     }
 
-    /** A site that takes writes to a table must list it too, or a backup would miss it. Its row may have been lost. */
+    /**
+     * A site that takes writes to a table must list it too, or a backup would miss it. Its row may have been lost. And no
+     * site may serve the table before it knows of the calls that found none here, or a repeat there would delete it.
+     */
     @Override
     public CompletableFuture<Void> confirm(String table, Order order, Fact.Confirmed fact) {
         boolean opens = order.kind() == Order.Kind.CREATION && fact.step() == Step.MIRRORING;
-        return (opens ? indexes.list(table, order) : Async.done()).thenCompose(listed -> record(table, fact));
+        return (opens ? CompletableFuture.allOf(indexes.list(table, order), answers.spread(table)) : Async.done())
+                .thenCompose(listed -> record(table, fact));
     }
 
     @Override

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 /** Orders once their facts have been pruned. They stay for good: a repeated call that found none would be obeyed again. */
 public final class OrderArchive {
     private static final String FILED = "filed";
-    private static final String IDLE = "idle";
 
     private final MetadataStore metadata;
 
@@ -50,25 +49,6 @@ public final class OrderArchive {
         return metadata.settle(partitionOf(table, idOrKey), "", 1).thenApply(OrderArchive::read);
     }
 
-    /** Remembers the key of a call that gave no order, and as the row's stamp the incarnation that it was about. */
-    public CompletableFuture<Void> fileIdle(String table, String key, int incarnation) {
-        return metadata.write(idlePartitionOf(table, key), List.of(idleRow(incarnation)));
-    }
-
-    private static MetadataRow idleRow(int incarnation) {
-        return new MetadataRow(IDLE, incarnation, RecordCodec.out().seal());
-    }
-
-    public CompletableFuture<Optional<Integer>> findIdle(String table, String key) {
-        return metadata.read(idlePartitionOf(table, key), "", 1)
-                .thenApply(found -> found.stream().findFirst().map(row -> (int) row.stamp()));
-    }
-
-    /** Apart from the orders, since earlier versions take any row there for one. */
-    private static MetadataPartition idlePartitionOf(String table, String key) {
-        return partitionOf(table, IDLE + " " + key);
-    }
-
     private static Optional<OrderState> read(List<MetadataRow> found) {
         return found.stream().findFirst().flatMap(OrderArchive::read);
     }
@@ -88,7 +68,7 @@ public final class OrderArchive {
     }
 
     /** A partition for each name, since only partitions that are read from their start can share a statement. */
-    private static MetadataPartition partitionOf(String table, String idOrKey) {
+    static MetadataPartition partitionOf(String table, String idOrKey) {
         return MetadataPartition.inGroup("history", table + " " + idOrKey);
     }
 

@@ -78,7 +78,15 @@ public final class MoveReconciler {
     CompletableFuture<Optional<Duration>> take(TableJob job, AdmissionQueue admission, BooleanSupplier owned) {
         // Asked before the load: a task that ends during it has not added its facts to what that shows.
         Set<OrderRank> aside = job.ordersAside();
-        return catalogAccess.catalog().load(job.table()).thenCompose(facts -> {
+        CompletableFuture<TableFacts> loaded = catalogAccess
+                .catalog()
+                .load(job.table())
+                .whenComplete((facts, failure) -> {
+                    if (failure != null) {
+                        job.retentions().interrupt();
+                    }
+                });
+        return loaded.thenCompose(facts -> {
             countRoom(facts, admission);
             List<MoveTask> tasks = plan(job, facts).stream()
                     .filter(task -> !aside.contains(task.order().rank()))

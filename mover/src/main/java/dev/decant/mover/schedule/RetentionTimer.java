@@ -5,10 +5,12 @@ import dev.decant.mover.config.Settings;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.MoveStateMachine;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
@@ -27,9 +29,11 @@ import java.util.TreeSet;
  */
 final class RetentionTimer {
     private static final Duration KEEP = Duration.ofDays(14);
+    private static final int PROBES_PER_RETENTION = 32;
 
     private static final class Count {
         final long seenNanos;
+        final ReadableTime readable;
 
         /** What other movers had counted by {@link #seenNanos}. */
         long earlierMillis;
@@ -37,8 +41,9 @@ final class RetentionTimer {
         long savedAtMillis;
         boolean asked;
 
-        Count(long seenNanos) {
+        Count(long seenNanos, ReadableTime readable) {
             this.seenNanos = seenNanos;
+            this.readable = readable;
         }
 
         long ownMillis(long nanos) {
@@ -73,9 +78,10 @@ final class RetentionTimer {
         List<MetadataRow> checkpoints = new ArrayList<>();
         restMillis = limits.slowPoll().toMillis();
         for (Order order : retaining) {
-            Count count = counts.computeIfAbsent(order.rank(), rank -> new Count(now));
+            Count count =
+                    counts.computeIfAbsent(order.rank(), rank -> new Count(now, new ReadableTime(ports, lookAgain)));
             resume(order.rank(), count);
-            long own = count.ownMillis(now);
+            long own = order.isDeletion() ? count.readable.millis() : count.ownMillis(now);
             long total = count.earlierMillis + own;
             if (own >= nextCheckpoint(count)) {
                 count.savedAtMillis = own;
@@ -83,7 +89,8 @@ final class RetentionTimer {
             }
             long left = order.terms().retain().toMillis() - total;
             if (left > 0) {
-                restMillis = Math.min(restMillis, Math.min(left, nextCheckpoint(count) - own));
+                long wanted = Math.min(left, nextCheckpoint(count) - own);
+                restMillis = Math.min(restMillis, order.isDeletion() ? probe(facts, order, count, wanted) : wanted);
             } else {
                 over.add(order.rank());
             }
@@ -92,6 +99,23 @@ final class RetentionTimer {
             Async.bestEffort(ports.metadata().write(partition, checkpoints));
         }
         return over;
+    }
+
+    /** The catalog has not answered, without which no deleted table can be read. */
+    void interrupt() {
+        counts.values().forEach(count -> count.readable.interrupt());
+    }
+
+    private long probe(TableFacts facts, Order deletion, Count count, long wanted) {
+        List<Storage> live = facts.incarnationOf(deletion.rank())
+                .flatMap(TableIncarnation::retained)
+                .map(it -> it.orMaybeServed(it.viewIn(settings.site()).live()))
+                .orElse(List.of());
+        long period = Math.max(
+                limits.firstRetentionCheckpoint().toMillis(),
+                deletion.terms().retain().toMillis() / PROBES_PER_RETENTION);
+        return count.readable.probe(
+                live, wanted, Math.min(period, limits.slowPoll().toMillis()));
     }
 
     /** From the last count until a retention ends or needs a checkpoint, and at most the slow poll. */

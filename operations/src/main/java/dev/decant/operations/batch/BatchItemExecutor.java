@@ -12,10 +12,9 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
-import dev.decant.protocol.catalog.OrderRank;
-import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Pauses;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -48,7 +47,7 @@ final class BatchItemExecutor {
     /**
      * Orders the item's move unless it has been, and looks at it. The idempotency key makes one call do both. It orders
      * even a move that it will cancel at once: the cancel then outranks an earlier driver's order that is still on its way,
-     * unless that one's clock is ahead, and then it is cancelled in its turn.
+     * unless that one outranks the move, and then it is cancelled in its turn.
      */
     CompletableFuture<Seen> attend(BatchItem item, DesiredState desired, boolean detailed) {
         return moves.start(item.move().table(), requestOf(item), header.origin().by(), detailed)
@@ -75,10 +74,10 @@ final class BatchItemExecutor {
         if (move.step().isAtLeast(Step.PROMOTED)) {
             // Its pause can cross the promotion. The batch lets go of the move here, and would never lift it.
             CompletableFuture<?> running = move.paused() ? liftPause(move.table(), move.id()) : Async.done();
-            return running.thenCompose(resumed -> promotedOnceEverywhere(item, Optional.of(move)));
+            return running.thenCompose(resumed -> conclude(item, move));
         }
         if (move.superseded()) {
-            return ended(item.at(BatchItem.Stage.CANCELLED));
+            return conclude(item, move);
         }
         if (desired.isCancel()) {
             // Only a look after the write tells whether it came in time, so the next round counts it.
@@ -105,7 +104,14 @@ final class BatchItemExecutor {
 
     private CompletableFuture<Seen> refused(BatchItem item, RequestRefused refusal) {
         return switch (refusal.code()) {
-            case "same-shape" -> promotedOnceEverywhere(item, Optional.empty());
+            case "same-shape" ->
+                lookAtPromoted(item)
+                        .thenCompose(table -> ended(
+                                table.map(it -> MoveOutcome.isInEverySite(
+                                                        it, it.top().rank(), settings.sites()))
+                                                .orElse(true)
+                                        ? item.at(BatchItem.Stage.PROMOTED)
+                                        : item));
             // It went on while the batch was steering it, and the next look will tell how.
             case "move-superseded" -> ended(item);
             // The move has not been told, so the wish does not count as obeyed.
@@ -115,44 +121,28 @@ final class BatchItemExecutor {
         };
     }
 
-    /** @param move absent if another order has put the table where the item wants it */
-    private CompletableFuture<Seen> promotedOnceEverywhere(BatchItem item, Optional<MoveStatus> move) {
-        return lookAtPromoted(item).thenApply(table -> {
-            List<OrderState> cancels =
-                    table.flatMap(it -> move.map(own -> cancelsOf(own, it))).orElse(List.of());
-            if (cancels.stream().anyMatch(it -> it.reached(Step.PROMOTED))) {
-                return new Seen(item.at(BatchItem.Stage.CANCELLED), Optional.empty());
+    /** For a move that is promoted or superseded. Until its outcome is final, it waits for what the table's latest order does. */
+    private CompletableFuture<Seen> conclude(BatchItem item, MoveStatus move) {
+        return lookAtPromoted(item).thenCompose(found -> {
+            if (found.isEmpty()) {
+                return ended(item.at(
+                        move.step().isAtLeast(Step.PROMOTED) ? BatchItem.Stage.PROMOTED : BatchItem.Stage.CANCELLED));
             }
-            if (table.filter(it -> cancels.contains(it.top())).isPresent()) {
-                // It will either take the table back, or be replaced.
-                return new Seen(item, move);
+            TableIncarnation table = found.get();
+            TableFacts facts = new TableFacts(item.table(), List.of(table));
+            BatchItem.Stage stage = new MoveOutcome(table, move, settings.sites()).stage();
+            if (stage == BatchItem.Stage.MOVING) {
+                MoveStatus shown = move.superseded()
+                        ? move.waitingAs(moves.brief(facts, table.latestMove(settings.sites())))
+                        : move;
+                return CompletableFuture.completedFuture(new Seen(item, Optional.of(shown)));
             }
-            boolean everywhere = table.map(it -> isInEverySite(
-                            it,
-                            move.map(own -> own.order().rank()).orElse(it.top().rank())))
-                    .orElse(true);
-            return everywhere ? new Seen(item.at(BatchItem.Stage.PROMOTED), Optional.empty()) : new Seen(item, move);
+            boolean isPruned = table.find(move.order().rank()).isEmpty();
+            return isPruned
+                    ? moves.isCancelledByBatch(facts, move.order())
+                            .thenCompose(undone -> ended(item.at(undone ? BatchItem.Stage.CANCELLED : stage)))
+                    : ended(item.at(stage));
         });
-    }
-
-    /** The batch's own cancels that have crossed the move's promotion. */
-    private static List<OrderState> cancelsOf(MoveStatus move, TableIncarnation table) {
-        return table.orders().stream()
-                .filter(it -> it.order().isCancelByBatch() && it.order().targets(move.from()))
-                .filter(it -> it.rank().number() == move.order().rank().number()
-                        && it.rank().isAbove(move.order().rank()))
-                .toList();
-    }
-
-    /** A later order's sweep tells as much as every site's confirmation: every server has looked again. */
-    private boolean isInEverySite(TableIncarnation table, OrderRank promoted) {
-        return table.orders().stream()
-                .filter(it -> !promoted.isAbove(it.rank()))
-                .anyMatch(it -> it.rank().isAbove(promoted)
-                        ? it.reached(Step.COPIED)
-                        : it.reached(Step.EXPIRED)
-                                || (it.reached(Step.PROMOTED)
-                                        && it.awaited(settings.sites()).isEmpty()));
     }
 
     private static CompletableFuture<Seen> ended(BatchItem item) {

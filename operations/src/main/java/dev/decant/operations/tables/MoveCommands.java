@@ -59,30 +59,39 @@ public final class MoveCommands {
         // Before the look, so that after a pause this order loses to those that were given meanwhile, and that it has
         // not seen.
         String id = OrderRank.newId(ports.loop());
+        // A batch keeps its lines' refusals itself.
+        String answerKey =
+                request.terms().batch().isEmpty() ? TableCommandQueue.digest("move", request.idempotencyKey()) : "";
+        KeyedAnswers answers = commandQueue.answers();
         return commandQueue.change(table.name(), facts -> {
-            TableIncarnation incarnation = table.in(facts).orElseThrow(table::notFound);
-            String key = keyOf(incarnation.number(), request);
+            String key = table.in(facts).map(it -> keyOf(it.number(), request)).orElse("");
             return commandQueue
                     .findRepeated(facts, key, request::gave)
                     .thenCompose(same -> same.isPresent()
                             ? describe(facts, same.get(), detailed)
-                            : requireUnusedBefore(facts, incarnation, request)
-                                    .thenCompose(unused -> place(
-                                            facts,
-                                            newMove(
-                                                    table.name(),
-                                                    incarnation,
-                                                    request,
-                                                    id,
-                                                    commandQueue.origin(by, key)),
-                                            Step.QUEUED)));
+                            : answers.inReach(table.name(), answerKey)
+                                    .thenCompose(earlier -> requireUnusedBefore(facts, table, request)
+                                            .thenCompose(unused -> answers.unlessRefused(
+                                                    facts,
+                                                    answerKey,
+                                                    earlier,
+                                                    () -> place(
+                                                            facts,
+                                                            newMove(
+                                                                    table.name(),
+                                                                    table.in(facts)
+                                                                            .orElseThrow(table::notFound),
+                                                                    request,
+                                                                    id,
+                                                                    commandQueue.origin(by, key)),
+                                                            Step.QUEUED)))));
         });
     }
 
     /** A repeat must not move the next table of the name. A key's digest depends on the incarnation, so each is asked. */
-    private CompletableFuture<Void> requireUnusedBefore(
-            TableFacts facts, TableIncarnation incarnation, MoveRequest request) {
-        List<String> earlier = IntStream.range(1, incarnation.number())
+    private CompletableFuture<Void> requireUnusedBefore(TableFacts facts, TableRef table, MoveRequest request) {
+        List<String> earlier = IntStream.range(
+                        1, table.in(facts).map(TableIncarnation::number).orElse(0))
                 .mapToObj(number -> keyOf(number, request))
                 .toList();
         return Async.map(earlier, key -> commandQueue.findRepeated(facts, key, any -> true))
@@ -113,6 +122,11 @@ public final class MoveCommands {
     /** A move that is unknown here may have been ordered in another site a moment ago, so they are asked too. */
     public CompletableFuture<MoveStatus> status(String table, String id) {
         return commandQueue.look(table).thenCompose(facts -> withMove(facts, id, statuses::ofMove));
+    }
+
+    /** From the facts alone. */
+    public MoveStatus brief(TableFacts facts, OrderState move) {
+        return statuses.brief(facts, move);
     }
 
     /**
@@ -158,17 +172,16 @@ public final class MoveCommands {
 
     /**
      * A batch's cancel, which may be written or land at any later time. It does nothing unless the move is the table's latest and
-     * is not promoted, it ranks below the orders that follow the move, and it is void if this site confirms a promotion first.
+     * is not promoted, it ranks below the orders that outrank the move, and it is void if this site confirms a promotion first.
      */
     public CompletableFuture<Void> cancelForBatch(String table, Order move, String by) {
-        String id = OrderRank.newId(ports.loop());
         return commandQueue.change(
                 table,
                 facts -> facts.current()
                         .filter(it ->
                                 it.top().rank().equals(move.rank()) && !it.top().reached(Step.PROMOTED))
                         .map(incarnation -> new Order(
-                                move.rank().rival(id, ports.loop()),
+                                move.rank().adjacent(ports.loop()),
                                 Order.Kind.CANCEL,
                                 incarnation.primary(),
                                 Optional.of(primaryOf(table, incarnation)),
@@ -178,6 +191,15 @@ public final class MoveCommands {
                         .map(cancel ->
                                 commandQueue.place(facts, cancel, Step.CREATED).thenAccept(placed -> {}))
                         .orElse(Async.done()));
+    }
+
+    /** Whether a batch's cancel of the move has been promoted, even if it has been pruned since. */
+    public CompletableFuture<Boolean> isCancelledByBatch(TableFacts facts, Order move) {
+        String key = move.keyOfCancelByBatch();
+        return commandQueue
+                .find(facts, key, order -> order.origin().idempotencyKey().equals(key))
+                .thenApply(
+                        cancel -> cancel.filter(it -> it.reached(Step.PROMOTED)).isPresent());
     }
 
     /** Lets a held move go on, now or when it becomes consistent. */

@@ -39,6 +39,24 @@ public record MoveStatus(
      */
     public record Progress(long rows, long bytes, double fraction) {}
 
+    /** This move, waiting for what the other one does. */
+    public MoveStatus waitingAs(MoveStatus other) {
+        return new MoveStatus(
+                table,
+                order,
+                from,
+                step,
+                superseded,
+                paused,
+                released,
+                undoable,
+                cancellable,
+                other.waitingFor,
+                progress,
+                timeline,
+                sites);
+    }
+
     public String id() {
         return order.moveId();
     }

@@ -162,16 +162,8 @@ public final class TableCommandQueue {
                 });
     }
 
-    /** The incarnation about which an earlier request with this digest was answered, though it changed nothing. */
-    CompletableFuture<Optional<Integer>> findIdle(String table, String digest) {
-        return digest.isEmpty()
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : catalogAccess.history().findIdle(table, digest);
-    }
-
-    /** Before the answer, on which its caller may change the table while another try is still on its way. */
-    CompletableFuture<Void> fileIdle(String table, String digest, int incarnation) {
-        return digest.isEmpty() ? Async.done() : catalogAccess.history().fileIdle(table, digest, incarnation);
+    KeyedAnswers answers() {
+        return new KeyedAnswers(loop, catalogAccess.catalog(), catalogAccess.answers());
     }
 
     Order.Origin origin(String by, String idempotencyKey) {

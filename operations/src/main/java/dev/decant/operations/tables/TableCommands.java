@@ -14,6 +14,7 @@ import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
@@ -34,12 +35,14 @@ public final class TableCommands {
     private final Ports ports;
     private final Settings settings;
     private final TableCommandQueue commandQueue;
+    private final KeyedAnswers answers;
     private final StatusReporter statuses;
 
     public TableCommands(Ports ports, Settings settings, TableCommandQueue commandQueue) {
         this.ports = ports;
         this.settings = settings;
         this.commandQueue = commandQueue;
+        this.answers = commandQueue.answers();
         this.statuses = new StatusReporter(ports, settings);
     }
 
@@ -76,24 +79,35 @@ public final class TableCommands {
             return commandQueue
                     .findRepeated(
                             facts, key, order -> order.target().orElseThrow().fits(placement, shards))
-                    .thenCompose(earlier -> {
-                        if (earlier.isPresent()) {
-                            return repeated(facts, earlier.get());
-                        }
-                        if (versionFloor != 0 && facts.current().isPresent()) {
-                            throw new RequestRefused(
-                                    RequestRefused.Kind.CONFLICT,
-                                    "table-exists",
-                                    "table " + table + " is there already");
-                        }
-                        // Only now, or a repeat would be refused once its placement has been removed.
-                        String fullName = commandQueue.resolve(placement);
-                        return requireFoundTableStands(facts, key)
-                                .thenCompose(stands -> facts.current().isPresent()
-                                        ? existing(facts, placement, shards, key)
-                                        : begin(facts, fullName, shards, versionFloor, commandQueue.origin(by, key)));
-                    });
+                    .thenCompose(earlier -> earlier.isPresent()
+                            ? repeated(facts, earlier.get())
+                            : createOnce(facts, placement, shards, versionFloor, commandQueue.origin(by, key)));
         });
+    }
+
+    /** A name that is used again asks every site for the key, as one may have found the earlier table. It needs them all anyway. */
+    private CompletableFuture<Created> createOnce(
+            TableFacts facts, String placement, int shards, long versionFloor, Order.Origin origin) {
+        String table = facts.table();
+        String key = origin.idempotencyKey();
+        boolean isThere = facts.current().isPresent();
+        return (isThere || facts.incarnations().isEmpty() ? answers.here(table, key) : answers.inAnySite(table, key))
+                .thenCompose(earlier -> answers.unlessRefused(facts, key, earlier, () -> {
+                    if (earlier.incarnation()
+                            .filter(found -> hasEnded(facts, found))
+                            .isPresent()) {
+                        throw tableDeleted();
+                    }
+                    if (versionFloor != 0 && isThere) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.CONFLICT, "table-exists", "table " + table + " is there already");
+                    }
+                    // Only now, or a repeat would be refused once its placement has been removed.
+                    String fullName = commandQueue.resolve(placement);
+                    return isThere
+                            ? existing(facts, placement, shards, key)
+                            : begin(facts, fullName, shards, versionFloor, origin);
+                }));
     }
 
     public CompletableFuture<TableStatus> describe(String table) {
@@ -128,10 +142,8 @@ public final class TableCommands {
                 facts -> commandQueue
                         .findRepeated(facts, key, isSame)
                         .thenCompose(earlier -> earlier.isPresent()
-                                ? Async.done()
-                                : requireNeverMissed(facts, table, key)
-                                        .thenCompose(
-                                                found -> end(facts, table, retain, commandQueue.origin(by, key)))));
+                                ? Async.done().thenRun(() -> requireRetained(facts, earlier.get()))
+                                : deleteOnce(facts, table, retain, commandQueue.origin(by, key))));
     }
 
     /** The deleted tables of this name that can still be read, the latest first. */
@@ -149,15 +161,6 @@ public final class TableCommands {
                         .toList());
     }
 
-    /** A creation that once found its table there must not make it anew. */
-    private CompletableFuture<Void> requireFoundTableStands(TableFacts facts, String key) {
-        return commandQueue.findIdle(facts.table(), key).thenAccept(found -> {
-            if (found.filter(number -> hasEnded(facts, number)).isPresent()) {
-                throw tableDeleted();
-            }
-        });
-    }
-
     private static boolean hasEnded(TableFacts facts, int incarnation) {
         return facts.incarnations().stream()
                 .anyMatch(it -> it.number() > incarnation || (it.number() == incarnation && it.isDeleted()));
@@ -171,24 +174,20 @@ public final class TableCommands {
     }
 
     /** A deletion that once found no table must not delete the next. One that names its incarnation cannot. */
-    private CompletableFuture<Void> requireNeverMissed(TableFacts facts, TableRef table, String key) {
-        if (table.incarnation().isPresent()) {
-            return Async.done();
-        }
-        if (facts.current().isEmpty()) {
-            int next = nextIncarnation(facts);
-            return commandQueue.fileIdle(facts.table(), key, next).thenRun(() -> {
-                throw table.notFound();
-            });
-        }
-        return commandQueue.findIdle(facts.table(), key).thenAccept(missed -> {
-            if (missed.isPresent()) {
-                throw new RequestRefused(
-                        RequestRefused.Kind.NOT_FOUND,
-                        "table-not-found",
-                        "this idempotency key found no table " + table + " before; use a new key");
-            }
-        });
+    private CompletableFuture<Void> deleteOnce(TableFacts facts, TableRef table, Duration retain, Order.Origin origin) {
+        String key = table.incarnation().isPresent() ? "" : origin.idempotencyKey();
+        // By the time that a table has a primary, every site has spread the keys that found none.
+        boolean isUnready = facts.current().filter(it -> it.primary().isEmpty()).isPresent();
+        return (isUnready ? answers.inAnySite(facts.table(), key) : answers.here(facts.table(), key))
+                .thenCompose(earlier -> answers.unlessRefused(facts, key, earlier, () -> {
+                    if (earlier.incarnation().isPresent()) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.NOT_FOUND,
+                                "table-not-found",
+                                "this idempotency key found no table " + table + " before; use a new key");
+                    }
+                    return end(facts, table, retain, origin);
+                }));
     }
 
     private static int nextIncarnation(TableFacts facts) {
@@ -225,7 +224,31 @@ public final class TableCommands {
                 Optional.empty(),
                 Order.Terms.retaining(retain),
                 origin);
-        return commandQueue.place(facts, order, Step.PROMOTED).thenApply(placed -> null);
+        // This writes and then looks for a rival's expiry. A mover writes the expiry and then looks for this.
+        return commandQueue
+                .place(facts, order, Step.PROMOTED)
+                .thenCompose(placed -> retain.isZero()
+                        ? Async.done()
+                        : commandQueue
+                                .look(facts.table())
+                                .thenAccept(
+                                        now -> requireRetained(now, new OrderState(order, Step.PROMOTED, List.of()))));
+    }
+
+    /** A deletion is acknowledged only if its retention will be kept, or has been. */
+    private static void requireRetained(TableFacts facts, OrderState deletion) {
+        Optional<TableIncarnation> table = facts.incarnationOf(deletion.rank());
+        if (!table.flatMap(it -> it.find(deletion.rank())).orElse(deletion).isOwedRetention()) {
+            return;
+        }
+        String raced = "another call deleted table " + facts.table() + " first, and ";
+        if (table.map(it -> it.hasDeletionAt(Step.DROPPED)).orElse(true)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.NOT_FOUND, "table-not-found", raced + "it is no longer retained");
+        }
+        if (table.get().hasDeletionAt(Step.EXPIRED)) {
+            throw new Unavailable(raced + "it may be too late to retain it; see whether it is listed as deleted");
+        }
     }
 
     private CompletableFuture<Created> repeated(TableFacts facts, OrderState creation) {
@@ -275,8 +298,7 @@ public final class TableCommands {
                     "table %s is there as %s/%d; move it to change that"
                             .formatted(facts.table(), has.placement(), has.shards()));
         }
-        return commandQueue
-                .fileIdle(facts.table(), key, incarnation.number())
+        return answers.fileFound(facts.table(), key, incarnation.number())
                 .thenCompose(filed -> statuses.ofTable(facts))
                 .thenApply(it -> new Created(it, false));
     }

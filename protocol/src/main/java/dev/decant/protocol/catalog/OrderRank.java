@@ -2,6 +2,7 @@ package dev.decant.protocol.catalog;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Storage;
+import java.math.BigInteger;
 import java.util.HexFormat;
 
 /**
@@ -82,10 +83,16 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
         return of(incarnation(), number(), idAt(HexFormat.fromHexDigitsToLong(key, ID_AT, ID_AT + 11) + 1, loop));
     }
 
-    /** Above this rank and, whatever the clocks say, below every order whose writer knew of this one. */
-    public OrderRank rival(String id, ProtocolLoop loop) {
-        OrderRank drawn = of(incarnation(), number(), id);
-        return drawn.isAbove(this) ? drawn : rival(loop);
+    /**
+     * With an id of its own that is next to this one's. So, whatever the clocks say, an order that outranks this one outranks
+     * that too, unless their random bits all but coincide.
+     */
+    public OrderRank adjacent(ProtocolLoop loop) {
+        BigInteger id = new BigInteger(key.substring(ID_AT, ATTEMPT_AT), 16);
+        return of(
+                incarnation(),
+                number(),
+                "%024x".formatted(id.add(BigInteger.valueOf(1L + loop.random().nextInt(1 << 26)))));
     }
 
     /** The operator's order that this one stands in for or follows up, or itself. */

@@ -108,6 +108,11 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
         return !order.terms().retain().isZero() && facts.stream().noneMatch(Fact.Waived.class::isInstance);
     }
 
+    /** Whether no site has yet timed its retention to the end. */
+    public boolean isOwedRetention() {
+        return retains() && facts.stream().noneMatch(Fact.Elapsed.class::isInstance);
+    }
+
     /** The sites by whose clocks the old copy must still be kept. */
     public List<String> retainedBy(List<String> sites) {
         return sites.stream()

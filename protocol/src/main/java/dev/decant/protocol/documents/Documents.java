@@ -9,6 +9,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
+import dev.decant.protocol.move.FirstDisks;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -16,6 +17,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.AdaptivePageSize;
@@ -134,9 +136,48 @@ public final class Documents {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** Like {@link #scan}, in a deleted table that is still retained: without an id, the latest such. */
+    /**
+     * Like {@link #scan}, in a deleted table that is still retained: without an id, the latest such. It takes no cancel, so
+     * it does without a mirror that does not answer, if that loses nothing.
+     */
     public CompletableFuture<Scanned> scanDeleted(TableRef table, HashRange range, int limit) {
-        return scanWithoutLease(this::retained, table, range, limit);
+        return asItLastWas(table).thenCompose(last -> {
+            TableRef found = TableRef.of(table.name(), last.number());
+            List<Storage> mirrors =
+                    last.viewIn(sites.facts().site()).live().stream().skip(1).toList();
+            // The mirrors are asked first, as a page that fails is tried several times.
+            return Async.map(mirrors, mirror -> ports.rows().scan(mirror, range, 1))
+                    .thenCompose(answered -> scanWithoutLease(this::retained, found, range, limit))
+                    .exceptionallyCompose(
+                            failure -> !mirrors.isEmpty() && Async.cause(failure) instanceof Unavailable cause
+                                    ? requireWhole(found, last.primary().orElseThrow(), cause)
+                                            .thenCompose(whole -> scanDeletedPrimary(found, range, limit))
+                                    : CompletableFuture.failedFuture(failure));
+        });
+    }
+
+    /** Like {@link #scanDeleted}, but it lacks any write that the primary has lost with its disks, and a mirror has not. */
+    public CompletableFuture<Scanned> scanDeletedPrimary(TableRef table, HashRange range, int limit) {
+        return scanWithoutLease(
+                which -> retained(which)
+                        .thenApply(view ->
+                                new TableView(view.incarnation(), view.live().subList(0, 1), view.versionFloor())),
+                table,
+                range,
+                limit);
+    }
+
+    /** Every write went to the primary, so it has them all unless it has lost disks. A retired site's may have reached only a mirror. */
+    private CompletableFuture<Void> requireWhole(TableRef table, Storage primary, Unavailable cause) {
+        return new FirstDisks(ports, table.name()).areKept(primary).thenAccept(areKept -> {
+            if (!areKept || !sites.facts().retired().isEmpty()) {
+                throw new Unavailable(
+                        "a copy of the deleted table does not answer, and its retention waits for that. Its mirror may have writes"
+                                + " that its primary has lost: to do without those, scan with primaryOnly=true, or export with --primary-only ("
+                                + cause.getMessage() + ")",
+                        cause);
+            }
+        });
     }
 
     private CompletableFuture<Scanned> scanWithoutLease(
@@ -273,16 +314,19 @@ public final class Documents {
     }
 
     private CompletableFuture<TableView> retained(TableRef table) {
+        return asItLastWas(table)
+                .thenApply(last -> new TableView(
+                        last.number(),
+                        last.orMaybeServed(last.viewIn(sites.facts().site()).live()),
+                        last.versionFloor()));
+    }
+
+    private CompletableFuture<TableIncarnation> asItLastWas(TableRef table) {
         return catalog.load(table.name())
                 .thenApply(facts -> facts.retained()
                         .filter(incarnation -> table.allows(incarnation.number()))
                         .findFirst()
                         .flatMap(TableIncarnation::retained)
-                        .map(incarnation -> new TableView(
-                                incarnation.number(),
-                                incarnation.orMaybeServed(
-                                        incarnation.viewIn(sites.facts().site()).live()),
-                                incarnation.versionFloor()))
                         .orElseThrow(() -> new RequestRefused(
                                 RequestRefused.Kind.NOT_FOUND,
                                 "table-not-found",

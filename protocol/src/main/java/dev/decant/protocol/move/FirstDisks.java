@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * The disks that this site's replicas of a storage had before any write rested on it alone. While most replicas of each
  * shard still have those, the site's quorum has every write that it acknowledged. Losing the record only costs a gathering.
  */
-record FirstDisks(Ports ports, String table) {
+public record FirstDisks(Ports ports, String table) {
     /** A paused node must not hold up a creation. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -55,7 +55,7 @@ record FirstDisks(Ports ports, String table) {
     }
 
     /** A node that does not answer counts as one that has lost its disk, and so do all of a ring that cannot say. */
-    CompletableFuture<Boolean> areKept(Storage storage) {
+    public CompletableFuture<Boolean> areKept(Storage storage) {
         if (!ports.changeLog().covers(storage.placement())) {
             return CompletableFuture.completedFuture(false);
         }

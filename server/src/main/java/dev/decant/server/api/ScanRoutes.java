@@ -28,7 +28,15 @@ public final class ScanRoutes implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/tables/{table}/docs", Role.READER, this::scan)
-                .withQuery("limit", "cursor", "segment", "segments", "deleted", "exact", InputValidation.TABLE_ID)
+                .withQuery(
+                        "limit",
+                        "cursor",
+                        "segment",
+                        "segments",
+                        "deleted",
+                        "primaryOnly",
+                        "exact",
+                        InputValidation.TABLE_ID)
                 .in(Lane.MANY_DOCUMENTS);
     }
 
@@ -60,14 +68,22 @@ public final class ScanRoutes implements RouteGroup {
 
     /** Whoever deleted a table took it from its readers, so only an operator sees what is retained. */
     private CompletableFuture<Documents.Scanned> read(ApiCall call, Position at, int limit) {
+        // Reads a deleted table whose mirror is dead. Off, since it lacks any write that only the mirror still has.
+        // Turn it on if that ring is gone for good. Not measured; journal 1413.
+        boolean primaryOnly = InputValidation.flag(call, "primaryOnly");
         // Gets a deleted table's documents back. Off, so that no scan reads one by accident. Turn it on after a
         // deletion by mistake. Not measured; journal 0250.
         if (!InputValidation.flag(call, "deleted")) {
+            if (primaryOnly) {
+                throw Problem.invalid("invalid-primaryOnly", "primaryOnly needs deleted=true");
+            }
             return documents.scan(at.table(), at.range(), limit);
         }
 
         call.require(Role.OPERATOR);
-        return documents.scanDeleted(at.table(), at.range(), limit);
+        return primaryOnly
+                ? documents.scanDeletedPrimary(at.table(), at.range(), limit)
+                : documents.scanDeleted(at.table(), at.range(), limit);
     }
 
     private static HashRange segmentOf(ApiCall call) {

@@ -141,6 +141,12 @@ public final class Client {
         return allPages(range -> export(server, table, range, 2));
     }
 
+    /** It promises nothing, so nothing is checked. */
+    public CompletableFuture<List<Row>> exportPrimary(SimulatedProcess<ServerRole> server, TableRef table) {
+        return allPages(range -> server.ask(role -> role.documents().scanDeletedPrimary(table, range, 2))
+                .thenApply(Documents.Scanned::page));
+    }
+
     private static CompletableFuture<List<Row>> allPages(Function<HashRange, CompletableFuture<RowPage>> pages) {
         List<Row> rows = new ArrayList<>();
         HashRange[] rest = {HashRange.ALL};

@@ -81,7 +81,11 @@ final class Requests {
                         .get(server, TABLE, Key.of(words.word(1)))
                         .thenApply(row -> row.map(Requests::documentOf).orElse("not found"));
             case "scan" -> stage.client().scanAll(server, TABLE).thenApply(Requests::listing);
-            case "export" -> stage.client().exportAll(server, tableIn(words)).thenApply(Requests::listing);
+            case "export" ->
+                (words.has("primary-only")
+                                ? stage.client().exportPrimary(server, tableIn(words))
+                                : stage.client().exportAll(server, tableIn(words)))
+                        .thenApply(Requests::listing);
             case "repair" -> stage.client().repair(server).thenApply(done -> "done");
             case "status" -> status(server, words.word(1)).thenApply(Requests::describe);
             default -> server.ask(role -> operate(words, role));

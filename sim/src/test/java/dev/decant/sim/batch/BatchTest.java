@@ -567,7 +567,7 @@ class BatchTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aCancelEndsInACutAndItsCountStaysTrue(boolean promotedBeyondIt) {
+    void aCancelInACutEndsOnlyOnceEverySiteHasDoneIt(boolean promotedBeyondIt) {
         start(1);
         apply(EAST, ONE_HELD);
         String id = awaitHeld("t0");
@@ -578,8 +578,12 @@ class BatchTest {
             world.runFor(Duration.ofSeconds(10));
         }
         ask(EAST, server -> server.batches().cancel("b"));
-        await(() -> status(EAST).hasEnded());
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(status(EAST).state()).isEqualTo(State.CANCELLING);
+        assertThat(status(EAST).progress().waitingFor().orElseThrow()).contains("west");
         world.store().heal();
+        await(() -> status(EAST).hasEnded());
+        assertThat(isOn("t0", "hot")).isTrue();
         world.runFor(Duration.ofMinutes(3));
 
         assertThat(status(EAST).progress().moves().cancelled()).isEqualTo(1);
@@ -610,9 +614,57 @@ class BatchTest {
         world.runFor(Duration.ofMinutes(3));
 
         assertThat(isOn("t0", "cold")).isTrue();
-        assumeFalse(
-                status(EAST).progress().moves().cancelled() == 1,
-                "expected to fail: the batch ended in the cut, and the next move outranks its cancel");
+        assertThat(status(EAST).progress().moves()).isEqualTo(new Counts(1, 0, 0, 1, 0, 0, 0));
+    }
+
+    /** No driver looks until the move and its cancel have been pruned. */
+    @Test
+    void aCancelThatCrossedAPromotionIsCountedThoughTheTableHasMovedOnTwice() {
+        start(1);
+        apply(EAST, ONE_HELD.replace("1h", "0s"));
+        String id = awaitHeld("t0");
+        world.runFor(Duration.ofSeconds(5));
+        world.store().replication().cutOff(WEST, true, true);
+        ask(WEST, server -> server.moves().promote("t0", id));
+        world.runFor(Duration.ofSeconds(10));
+        ask(EAST, server -> server.batches().cancel("b"));
+        await(() -> table("t0").move().orElseThrow().order().kind() == Order.Kind.CANCEL);
+        world.store()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.target().equals("unfinished-batches")));
+        world.store().heal();
+        for (int shards : List.of(2, 4)) {
+            world.runFor(Duration.ofMinutes(3));
+            move("t0", shards, Duration.ZERO);
+        }
+        world.runFor(Duration.ofMinutes(3));
+        world.store().setFaultInjector(call -> Optional.empty());
+        await(() -> status(EAST).hasEnded());
+
+        assertThat(isOn("t0", "hot")).isTrue();
+        assertThat(status(EAST).progress().moves().cancelled()).isEqualTo(1);
+    }
+
+    @Test
+    void aCancelLeavesAnOrderThatHadOutrankedItsMove() {
+        start(1);
+        deployment.movers().forEach(mover -> mover.machine().crash());
+        apply(EAST, ONE_HELD);
+        world.store().replication().cutOff(WEST, true, true);
+        deployment.movers().forEach(SimulatedProcess::restart);
+        await(() -> table("t0").move().isPresent());
+        world.runFor(Duration.ofSeconds(5));
+        MoveRequest rival = new MoveRequest(
+                Optional.empty(), Optional.of(8), Order.Terms.retaining(Duration.ZERO), Optional.empty());
+        ask(WEST, server -> server.moves().start(TableRef.named("t0"), rival, "test"));
+        world.runFor(Duration.ofSeconds(5));
+        ask(EAST, server -> server.batches().cancel("b"));
+        world.runFor(Duration.ofSeconds(10));
+        world.store().heal();
+        world.runFor(Duration.ofMinutes(3));
+
+        assertThat(table("t0").primary().orElseThrow()).matches(it -> it.hasShape("hot", 8));
+        assertThat(status(EAST).state()).isEqualTo(State.CANCELLED);
     }
 
     /** The west's clocks are ahead, so its move outranks any cancel from the east. The cut lasts. */
@@ -632,7 +684,8 @@ class BatchTest {
                 Optional.empty(), Optional.of(8), Order.Terms.retaining(Duration.ofHours(1)), Optional.empty());
         ask(WEST, server -> server.moves().start(TableRef.named("t0"), next, "test"));
         ask(EAST, server -> server.batches().cancel("b"));
-        await(() -> status(EAST).hasEnded());
+        await(() -> table("t0").move().orElseThrow().order().kind() == Order.Kind.CANCEL);
+        world.runFor(Duration.ofSeconds(10));
         return id;
     }
 
