@@ -184,6 +184,9 @@ abstract class MoveCases {
         assertThat(api.all("/v1/tables?prefix=deleted", "tables")).isEmpty();
         assertThat(Sites.versionsOf(api.all("/v1/tables/deleted/docs?deleted=true", "docs")))
                 .isEqualTo(versions);
+        assertThat(Sites.versionsOf(api.all("/v1/tables/deleted/docs?deleted=true&primaryOnly=true", "docs")))
+                .isEqualTo(versions);
+        api.get("/v1/tables/deleted/docs?primaryOnly=true").expect(400, "invalid-primaryOnly");
 
         sites.create(table, 4);
         sites.all().forEach(server -> assertThat(Sites.scan(server, table)).isEmpty());

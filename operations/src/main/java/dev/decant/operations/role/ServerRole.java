@@ -25,6 +25,7 @@ import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
+import dev.decant.protocol.move.FirstDisks;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
@@ -75,7 +76,11 @@ public final class ServerRole {
         catalogAccess.catalog().onUnreadable(cache::markStale);
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
         lease = new ServerLease(ports, settings, run, cache);
-        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
+        // A replica of Decant's own store that has lost rows does not answer before it has them again.
+        Documents.Wholeness wholeness = client.isPresent()
+                ? (table, storage) -> CompletableFuture.completedFuture(true)
+                : (table, storage) -> new FirstDisks(ports, table).areKept(storage);
+        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, wholeness, usage::count);
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);

@@ -9,7 +9,6 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
-import dev.decant.protocol.move.FirstDisks;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -52,11 +51,17 @@ public final class Documents {
     /** The version of a write that has yet to be stored, and the one incarnation of the table that it is good for. */
     public record Reservation(TableRef table, Key key, Version version) {}
 
+    /** Whether a storage that answers in this site still has every write that it acknowledged here. */
+    public interface Wholeness {
+        CompletableFuture<Boolean> of(String table, Storage storage);
+    }
+
     private final Ports ports;
     private final ProtocolLimits limits;
     private final Catalog catalog;
     private final SiteRegistry sites;
     private final LeaseGuard guard;
+    private final Wholeness wholeness;
 
     public Documents(
             Ports ports,
@@ -65,11 +70,13 @@ public final class Documents {
             ServerLease lease,
             ViewCache cache,
             SiteRegistry sites,
+            Wholeness wholeness,
             RequestListener listener) {
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
         this.sites = sites;
+        this.wholeness = wholeness;
         this.guard = new LeaseGuard(lease, cache, listener, limits, ports.events());
     }
 
@@ -169,8 +176,8 @@ public final class Documents {
 
     /** Every write went to the primary, so it has them all unless it has lost disks. A retired site's may have reached only a mirror. */
     private CompletableFuture<Void> requireWhole(TableRef table, Storage primary, Unavailable cause) {
-        return new FirstDisks(ports, table.name()).areKept(primary).thenAccept(areKept -> {
-            if (!areKept || !sites.facts().retired().isEmpty()) {
+        return wholeness.of(table.name(), primary).thenAccept(isWhole -> {
+            if (!isWhole || !sites.facts().retired().isEmpty()) {
                 throw new Unavailable(
                         "a copy of the deleted table does not answer, and its retention waits for that. Its mirror may have writes"
                                 + " that its primary has lost: to do without those, scan with primaryOnly=true, or export with --primary-only ("
