@@ -19,12 +19,20 @@ record Core(
         ReplicaState state,
         RowReader reader,
         PendingRows pending,
-        WriteQueue queue) {
+        WriteQueue queue,
+        Timers timers) {
 
     static Core of(ReplicaContext context, GuardedDisk disk, ReplicaState state) {
         RowReader reader = new RowReader(disk, context.ports().workers());
         PendingRows pending = new PendingRows(reader);
-        return new Core(context, disk, state, reader, pending, new WriteQueue(context, disk, state, pending));
+        return new Core(
+                context,
+                disk,
+                state,
+                reader,
+                pending,
+                new WriteQueue(context, disk, state, pending),
+                new Timers(context.ports().loop()));
     }
 
     Holder self() {
@@ -65,7 +73,7 @@ record Core(
 
     /** The task is dropped if the run has ended by then. */
     void after(Duration delay, Runnable task) {
-        loop().after(delay, () -> {
+        timers.after(delay, () -> {
             if (isOpen()) {
                 task.run();
             }

@@ -87,6 +87,7 @@ final class Run implements LocalReplica {
 
     /** Fails all who wait, once the disk has closed. */
     void ended() {
+        core.timers().end();
         core.queue().failAll();
         coverage.close();
         sender.close();

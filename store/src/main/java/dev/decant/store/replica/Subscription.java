@@ -136,6 +136,10 @@ final class Subscription {
         /** Pulls without an answer. While there is none, it is not the sender who is slow. */
         int unanswered;
 
+        /** Batches that have been taken and not yet adopted, and when one last was. */
+        int applying;
+
+        long appliedAt;
         long doubted = -1;
 
         Flow(Holder source) {
@@ -181,8 +185,12 @@ final class Subscription {
             if (isOver()) {
                 return;
             }
-            roundTripNanos =
-                    Math.max(0, core.nanos() - sentAt - answer.body().held().toNanos());
+            long trip = Math.max(0, core.nanos() - sentAt - answer.body().held().toNanos());
+            // Full pages queue behind each other. If that counted as lag, it would earn more credit, and so a longer
+            // queue.
+            boolean isBacklog =
+                    answer.body().number() > 0 && answer.body().batch().cutAt().isPresent();
+            roundTripNanos = isBacklog && doubted != expected ? Math.min(roundTripNanos, trip) : trip;
             if (answer.body().number() < expected || early.put(answer.body().number(), answer) != null) {
                 throw new Unavailable(source + " has forgotten the stream");
             }
@@ -196,6 +204,9 @@ final class Subscription {
 
         void take(Answer<Pulled> answer) {
             heardAt = core.nanos();
+            if (applying++ == 0) {
+                appliedAt = heardAt;
+            }
             Duration grace = core.limits().fetchAfter().plus(core.isFar(site) ? leastGather() : Duration.ZERO);
             adopted = follower.apply(answer, answer.body().batch(), adopted, grace);
             adopted.thenRun(() -> applied(answer)).exceptionally(this::fail);
@@ -212,6 +223,8 @@ final class Subscription {
                 return;
             }
             credit--;
+            applying--;
+            appliedAt = core.nanos();
             failures = 0;
             setFlows(true);
             // A sender that hears none of its neighbours may lack what they acknowledge, however well its own stream
@@ -238,6 +251,10 @@ final class Subscription {
             long left = silence.toNanos() + slack - (core.nanos() - heardAt);
             if (left <= 0 && unanswered > 0 && doubted != expected) {
                 doubt();
+            }
+            if (applying > 0 && core.nanos() - appliedAt > usual + 2 * roundTripNanos) {
+                // This replica's disk may have stalled, which must not keep other sites' writes from its neighbours.
+                setFlows(false);
             }
             if (core.isFar(site) && roundTripNanos > 2 * slack) {
                 // If the lag has ended, the batches that are still on their slow way must not hold up the later ones.

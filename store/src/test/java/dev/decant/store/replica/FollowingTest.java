@@ -103,6 +103,18 @@ class FollowingTest {
     }
 
     @Test
+    void aStalledDiskKeepsNothingFromItsNeighbours() {
+        for (int seat = 0; seat < 3; seat++) {
+            group = new TestGroup(seat, 2, 3, StoreLimits.STANDARD);
+            group.loop.pass(ofSeconds(5));
+            group.node(seat).disk.isStalled = true;
+            Row row = writeOnlyTo(3);
+            Node neighbour = group.node((seat + 1) % 3);
+            group.loop.until(() -> neighbour.has(SHARD, row), ofSeconds(7));
+        }
+    }
+
+    @Test
     void streamsResumeWithinSecondsOfALongCut() {
         group.loop.pass(ofSeconds(5));
         group.isCut = true;

@@ -37,6 +37,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
     Optional<byte[]> vouched = Optional.empty();
     Optional<DiskFailure.Kind> fault = Optional.empty();
     CompletableFuture<Void> hold = Async.done();
+    boolean isStalled;
     long freeBytes = 1L << 40;
     int syncs;
     int ingests;
@@ -123,6 +124,9 @@ final class MemoryDisk implements Disks, Disk, Workers {
 
     @Override
     public CompletableFuture<Void> write(DiskBatch batch) {
+        if (isStalled) {
+            return new CompletableFuture<>();
+        }
         return unlessFaulty(() -> {
                     syncs++;
                     for (DiskBatch.Change change : batch.changes()) {
