@@ -114,17 +114,6 @@ public interface BulkNode {
         }
     }
 
-    /** A stamp as the previous release's movers ask for it. Nodes are upgraded first, so they still answer those. */
-    record BareStamp(Key key, Version version) {
-        static List<List<BareStamp>> of(List<List<Stamp>> lists) {
-            return lists.stream()
-                    .map(stamps -> stamps.stream()
-                            .map(it -> new BareStamp(it.key(), it.version()))
-                            .toList())
-                    .toList();
-        }
-    }
-
     /** A read got through this many whole ranges, and through the next one up to the hash {@code end}. */
     record ReadPosition(int ranges, long end) {}
 
@@ -250,18 +239,6 @@ public interface BulkNode {
 
     /** Like {@link #showRows}, and a quorum of every other site then has those versions or later ones. */
     List<List<Stamp>> pushRows(String keyspace, List<ShardKeys> shards);
-
-    default List<List<BareStamp>> stamps(StorageRef ref, List<HashRange> buckets) {
-        return BareStamp.of(listRows(ref, buckets));
-    }
-
-    default List<List<BareStamp>> versions(String keyspace, List<ShardKeys> shards) {
-        return BareStamp.of(showRows(keyspace, shards));
-    }
-
-    default List<List<BareStamp>> push(String keyspace, List<ShardKeys> shards) {
-        return BareStamp.of(pushRows(keyspace, shards));
-    }
 
     /** Like {@link #showRows}, where only that site has to be able to take a push. */
     List<List<Stamp>> versionsFor(String site, String keyspace, List<ShardKeys> shards);

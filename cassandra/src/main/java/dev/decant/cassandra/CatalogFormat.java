@@ -61,10 +61,6 @@ final class CatalogFormat {
     }
 
     private static String refusal(Row table) {
-        String found = table.getString(0);
-        return found.isEmpty()
-                ? "the catalog was made by Decant 0.1, and this release neither reads nor migrates it:"
-                        + " export the tables with 0.1, and import them into a new cluster"
-                : "the catalog is marked \"" + found + "\", and this release reads only \"" + COMMENT + "\"";
+        return "the catalog is marked \"" + table.getString(0) + "\", and this release reads only \"" + COMMENT + "\"";
     }
 }

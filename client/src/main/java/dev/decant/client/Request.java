@@ -24,7 +24,7 @@ record Request(
         NONE,
         /** The same as any other try of the call. */
         REPEATABLE,
-        /** Likewise, by a reservation. A server of an earlier release refuses it. */
+        /** Likewise, by a reservation. */
         RESERVED,
         /** Each is a write of its own, so none may follow one that may have arrived. */
         UNREPEATABLE

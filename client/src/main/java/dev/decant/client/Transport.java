@@ -93,9 +93,7 @@ final class Transport {
             if (status >= 500) {
                 return failOver(server, problem.getMessage(), true, null);
             }
-            // Only a server that knows reservations can finish a write that may have begun with one.
-            if (status == MISDIRECTED
-                    || (mayTakeEffect && request.effect() == Effect.RESERVED && Writes.isUnknownToServer(problem))) {
+            if (status == MISDIRECTED) {
                 return failOver(server, problem.getMessage(), false, null);
             }
             rotation.answered(server);

@@ -3,9 +3,7 @@ package dev.decant.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Request.Effect;
 import java.util.ArrayList;
@@ -183,20 +181,9 @@ record Writes(Transport transport) {
         return ops.stream().anyMatch(op -> op.reservation() != null);
     }
 
-    /** What a server says that is of a release without reservations. */
-    static boolean isUnknownToServer(Refused refusal) {
-        return refusal.code().equals("unknown-path") || refusal.code().equals("invalid-query");
-    }
-
-    /** A refusal shows that no try has arrived, so the write may still go without a reservation. */
+    /** A write that is tried only once needs no reservation. */
     private <T> Call<T> orElseOnce(Call<T> reserved, Call<T> once) {
-        return !transport.retries()
-                ? once
-                : () -> Chain.recover(
-                        reserved.async(),
-                        failure -> failure.getCause() instanceof Refused refusal && isUnknownToServer(refusal)
-                                ? once.async()
-                                : failedFuture(failure));
+        return transport.retries() ? reserved : once;
     }
 
     /**

@@ -145,16 +145,14 @@ class DecantClientTest {
     @Test
     void allTriesOfAWriteCarryOneReservation() {
         server.answers(503, problem("unavailable")).answers(200, WRITTEN);
-        server.answers(503, problem("unavailable"))
-                .answers(400, problem("invalid-query"))
-                .answers(200, WRITTEN);
+        server.answers(503, problem("unavailable")).answers(200, WRITTEN);
 
         reviews().put("k", "{}").execute();
         reviews().delete("k").execute();
 
         assertThat(server.heard)
                 .extracting(it -> it.line().replace("/v1/tables/reviews/docs/k?reservation=", ""))
-                .containsExactly("PUT r1", "PUT r1", "DELETE r2", "DELETE r2", "DELETE r2");
+                .containsExactly("PUT r1", "PUT r1", "DELETE r2", "DELETE r2");
     }
 
     @Test
@@ -334,21 +332,6 @@ class DecantClientTest {
 
     private static String found(String version) {
         return "{\"status\": 200, \"version\": \"" + version + "\"}";
-    }
-
-    @Test
-    void aServerWithoutReservationsIsSentAWriteOnlyOnce() {
-        other.answers(404, problem("unknown-path")).answers(200, WRITTEN);
-        other.answers(404, problem("unknown-path")).answers(503, problem("unavailable"));
-        other.answers(400, problem("invalid-query")).answers(200, "{\"results\": [{\"status\": 503}]}");
-        DecantClient client = to(other.url()).build();
-        Call<String> put = client.documents("reviews").put("k", "{}");
-
-        assertThat(put.execute()).isEqualTo("v1");
-        assertThatExceptionOfType(Unanswered.class).isThrownBy(put::execute).matches(Unanswered::mayTakeEffect);
-        assertThat(client.batch(List.of(Op.delete("t", "k"))).execute().get(0).retry())
-                .isNull();
-        assertThat(other.heard).hasSize(6);
     }
 
     @Test

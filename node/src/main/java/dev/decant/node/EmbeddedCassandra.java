@@ -185,8 +185,7 @@ final class EmbeddedCassandra extends CassandraDaemon {
                     PeerRequests.resolve(config.distant()),
                     config.readFenceCopy(),
                     disk == DiskState.INTACT,
-                    !config.lease().isZero(),
-                    VersionCheck.isUpgraded(config.dataDir()));
+                    !config.lease().isZero());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -67,8 +67,7 @@ public final class NodeMain {
         CommitLogProgress progress = new CommitLogProgress(config.runDir());
         Inventory inventory = new Inventory(config.dataDir(), config.runDir());
         DiskCheck check = new DiskCheck(config.dataDir(), marker, progress, inventory, config.hasPeers());
-        boolean wasEmpty = isEmpty(config.dataDir());
-        boolean isFounding = config.founding() && wasEmpty;
+        boolean isFounding = config.founding() && isEmpty(config.dataDir());
         if (isFounding) {
             // Before anything is on the disk, as the next start is then no founding.
             config.readFenceCopy().clear();
@@ -76,9 +75,6 @@ public final class NodeMain {
         DiskState disk = isFounding ? DiskState.INTACT : check.run(marker.judge());
         owner.claim();
         VersionCheck.mark(config.dataDir());
-        if (wasEmpty) {
-            VersionCheck.markUpgraded(config.dataDir());
-        }
         StartupProperties.prepare(config, disk);
         // A later run that thought it was founding would believe an empty disk.
         ProcessRestart restart = new ProcessRestart(FOUNDING);
@@ -131,8 +127,6 @@ public final class NodeMain {
         inventory.afterEachNote(marker::countNote);
         CommitLogReach.follow(CommitLog.instance, config.dataDir());
         marker.start();
-        // Not before: a start that is upgraded but unproven waits for a word that the earlier release never gives.
-        VersionCheck.markUpgraded(config.dataDir());
         daemon.staleDiskDetector().caughtUp();
         daemon.openToReplicas();
 

@@ -18,9 +18,6 @@ final class VersionCheck {
     /** The layout of Decant's own files in the data folder. It is the name of an empty file, which damage cannot alter. */
     private static final String OUR_FORMAT = FORMAT + 2;
 
-    /** An empty file too. A disk that lacks it is in the middle of an upgrade, or in a copy from before one. */
-    private static final String UPGRADED = "upgraded";
-
     private VersionCheck() {}
 
     /** Read from the jar, since no class of Cassandra may load before {@link StartupProperties}. */
@@ -53,19 +50,7 @@ final class VersionCheck {
 
     /** Only once the disk has been judged, or the new file would count as a change behind the node's back. */
     static void mark(Path dataDir) throws IOException {
-        create(dataDir.resolve(OUR_FORMAT));
-    }
-
-    /** For a disk that this release has begun, or has caught up on. */
-    static void markUpgraded(Path dataDir) throws IOException {
-        create(dataDir.resolve(UPGRADED));
-    }
-
-    static boolean isUpgraded(Path dataDir) {
-        return Files.exists(dataDir.resolve(UPGRADED));
-    }
-
-    private static void create(Path file) throws IOException {
+        Path file = dataDir.resolve(OUR_FORMAT);
         if (Files.notExists(file)) {
             Files.createFile(file);
         }

@@ -13,7 +13,6 @@ import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
-import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
@@ -190,22 +189,9 @@ class ExpiryTest {
         }
     }
 
-    /** That version kept no record that the first table of the name is gone, and its files of orders have expired. */
-    @Test
-    void aTableThatAnEarlierVersionPrunedDoesNotComeBackAsRetained() {
-        bringBackFirstTable(false, false);
-        assertThat(deletedTables()).isEmpty();
-    }
-
-    @Test
-    void norDoesItIfSomeOfItsRowsComeBackToo() {
-        bringBackFirstTable(true, true);
-        assertThat(deletedTables()).isEmpty();
-    }
-
     @Test
     void anOldTableThatHasRowsAndWasNeverPrunedIsRetained() {
-        bringBackFirstTable(true, false);
+        bringBackFirstTable();
         assertThat(deletedTables()).hasSize(1);
     }
 
@@ -221,21 +207,14 @@ class ExpiryTest {
         assertThat(deletedTables()).hasSize(1);
     }
 
-    private void bringBackFirstTable(boolean withRows, boolean filed) {
+    private void bringBackFirstTable() {
         CatalogAccess earlier = earlier();
         world.await(earlier.factWriter().place("t", new Fact.Reached(creationOf(2), Step.MIRRORING)));
         world.runFor(Duration.ofSeconds(15));
         moveTo(2, Duration.ZERO);
         Order first = creationOf(1);
         Fact promoted = new Fact.Reached(first, Step.PROMOTED);
-        if (withRows) {
-            world.store()
-                    .plant(first.target().orElseThrow(), Row.document(Key.of("k"), new Version(1, 1), new byte[2]));
-        }
-        if (filed) {
-            List<Fact> all = List.of(new Fact.Reached(first, Step.MIRRORING), promoted);
-            world.await(earlier.history().file("t", List.of(new OrderState(first, Step.PROMOTED, all))));
-        }
+        world.store().plant(first.target().orElseThrow(), Row.document(Key.of("k"), new Version(1, 1), new byte[2]));
         world.await(earlier.factWriter().record("t", promoted));
         world.runFor(Duration.ofMinutes(1));
     }

@@ -113,7 +113,7 @@ class StoriesTest {
         assertThat(told).contains("table at east-s2\n  primary hot/1\n").doesNotContain(Story.BROKEN);
     }
 
-    /** Servers of earlier versions switch at the promotion, as all do without this rule. The put shows that west's have. */
+    /** Without this rule, servers switch at the promotion. The put shows that west's have. */
     @Test
     void aWriteToTheNewCopyAloneOutlivesTheSiteThatAloneKnewOfThePromotion() {
         String story = """

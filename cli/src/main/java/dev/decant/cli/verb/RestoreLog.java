@@ -21,7 +21,7 @@ final class RestoreLog {
      */
     record Progress(String subject, String creation, String versionFloor, String site, int parts) {}
 
-    /** Has one of these. Lines of an earlier release have neither: their tables have no version floor, and do not count. */
+    /** Has one of these. A line from before version floors has neither, and does not count. */
     @JsonIgnoreProperties({"table", "storage", "parts"})
     private record Entry(
             @Nullable Progress progress, @Nullable List<String> ended) {}

@@ -118,12 +118,12 @@ class CassandraStoreIT {
     }
 
     @Test
-    void aCatalogOfTheFirstReleaseIsNeitherUsedNorBuiltOn() {
+    void aCatalogOfAnotherFormatIsNeitherUsedNorBuiltOn() {
         String catalog = Schema.CATALOG + ".lines";
         String ours = "Decant catalog, format " + RecordCodec.VERSION;
         comment(catalog, "");
         try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
-            assertThatThrownBy(() -> Schema.create(store.config(0))).hasMessageContaining("made by Decant 0.1");
+            assertThatThrownBy(() -> Schema.create(store.config(0))).hasMessageContaining("this release reads only");
 
             CassandraStore fresh = CassandraStore.open(
                     store.config(0), Duration.ZERO, loop, new DriverNetwork(loop.netty(), () -> {}));
@@ -131,7 +131,7 @@ class CassandraStoreIT {
                                     () -> fresh.metadata().read(MetadataPartition.ofSite("roster"), "", 1), loop)
                             .join()
                             .join())
-                    .hasMessageContaining("made by Decant 0.1");
+                    .hasMessageContaining("this release reads only");
             CompletableFuture.supplyAsync(fresh::close, loop).join().join();
         } finally {
             comment(catalog, ours);

@@ -147,7 +147,7 @@ public final class TwoPassPurger implements StoragePurger {
         return (settings.limits().secondPurgeAfter().toMillis() * 1000) << Math.min(look - 1, MOST_DOUBLINGS);
     }
 
-    /** The stamp counts the looks, since earlier versions read no longer value. */
+    /** The stamp counts the looks. */
     private static MetadataRow entry(Storage storage, long dueMicros, long look) {
         return new MetadataRow(HexFormat.of().toHexDigits(dueMicros) + storage.id(), look, encode(storage));
     }

@@ -164,7 +164,7 @@ public record RepairWatermark(long micros, Optional<String> waitingFor, Optional
         return earlierBy(Math.max(0, setbackMicros - followedMicros));
     }
 
-    /** As this site's part. The setbacks that it follows are in further rows, which earlier releases pass over. */
+    /** As this site's part. The setbacks that it follows are in further rows. */
     static CompletableFuture<Void> publish(
             Ports ports, Settings settings, String placement, PassedTime time, Optional<String> waitingFor) {
         String key = keyOf(placement, settings.site());

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.apache.cassandra.locator.InetAddressAndPort;
 import org.apache.cassandra.utils.FBUtilities;
 
-/** Runs the {@link RollCall} between nodes. One of an earlier release gives no answer. */
+/** Runs the {@link RollCall} between nodes. */
 final class ResumeDetector {
     private static final EchoQuery ROLL = new EchoQuery("decant.roll");
 

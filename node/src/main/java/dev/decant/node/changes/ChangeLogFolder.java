@@ -9,7 +9,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.decant.protocol.port.Unavailable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -59,10 +58,6 @@ public final class ChangeLogFolder {
         this.folder = Files.createDirectories(folder);
         this.covered = folder.resolve("covered");
         this.diskId = diskId(folder.resolve("disk-id"), history);
-        // An earlier version's note of a clean stop. By that it would continue this run's log after a loss of power.
-        if (Files.deleteIfExists(folder.resolve("synced"))) {
-            sync(folder);
-        }
         if (history == History.UNTOUCHED) {
             resume(maxBytes);
         }
@@ -137,11 +132,5 @@ public final class ChangeLogFolder {
     private List<String> lines(Collection<String> sstables) {
         return Stream.concat(Stream.of(Long.toString(log.mark().position())), sstables.stream())
                 .toList();
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel file = FileChannel.open(path)) {
-            file.force(true);
-        }
     }
 }

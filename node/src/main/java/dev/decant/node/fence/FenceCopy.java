@@ -24,7 +24,6 @@ public final class FenceCopy {
     private final Path file;
     private final Set<String> sites = new TreeSet<>();
     private final String owner;
-    private final boolean wasFound;
     private boolean isWritten;
     private boolean hasWarned;
 
@@ -40,8 +39,7 @@ public final class FenceCopy {
         List<String> lines = Files.exists(file)
                 ? new String(Files.readAllBytes(file), UTF_8).lines().toList()
                 : List.of();
-        wasFound = !lines.isEmpty() && owners.contains(lines.get(0));
-        if (wasFound) {
+        if (!lines.isEmpty() && owners.contains(lines.get(0))) {
             lines.stream().skip(1).filter(ofPeers::contains).forEach(sites::add);
         }
     }
@@ -51,11 +49,6 @@ public final class FenceCopy {
         Files.deleteIfExists(file);
         sites.clear();
         add(Set.of());
-    }
-
-    /** Then this release has run on the machine before. */
-    boolean wasFound() {
-        return wasFound;
     }
 
     synchronized Set<String> sites() {

@@ -37,7 +37,6 @@ public final class FenceKeeper implements NodeFence {
             NoSpamLogger.getLogger(LoggerFactory.getLogger(FenceKeeper.class), 10, TimeUnit.SECONDS);
     private static final long TICK_MILLIS = 250;
 
-    /** @param knowledge unsure from a node of an earlier release, which sends nothing */
     private record Fences(Knowledge knowledge, Set<String> sites) {
         static Fences of(byte[] bytes) {
             List<String> lines = List.of(new String(bytes, UTF_8).split("\n", -1));
@@ -62,7 +61,6 @@ public final class FenceKeeper implements NodeFence {
     private final FenceCopy copy;
     private final Set<InetAddressAndPort> beingAsked = ConcurrentHashMap.newKeySet();
     private final String run = UUID.randomUUID().toString();
-    private volatile boolean isBeingUpgraded;
     private volatile boolean isSure;
     private volatile boolean needsWord;
     private volatile BooleanSupplier isToldToGoOn = () -> false;
@@ -74,8 +72,7 @@ public final class FenceKeeper implements NodeFence {
             List<InetAddressAndPort> distant,
             FenceCopy copy,
             boolean isDiskIntact,
-            boolean holdsCatalog,
-            boolean isDiskUpgraded) {
+            boolean holdsCatalog) {
         this.retired = retired;
         this.neighbours = neighbours;
         this.peers = Stream.concat(neighbours.stream(), distant.stream()).collect(toMap(it -> it, retired::siteOf));
@@ -83,7 +80,6 @@ public final class FenceKeeper implements NodeFence {
         this.copy = copy;
         // Nobody can read the catalog before its ring runs.
         this.needsWord = !holdsCatalog;
-        this.isBeingUpgraded = !isDiskUpgraded && !copy.wasFound();
         this.isSure = isDiskIntact;
         FENCES.answerLaterWith(
                 (from, question) -> confirm(Fences.of(question).sites()).thenApply(Fences::bytes));
@@ -107,7 +103,6 @@ public final class FenceKeeper implements NodeFence {
     /** It then has the schema of every replica that it depends on. */
     public void caughtUp() {
         isSure = true;
-        isBeingUpgraded = false;
     }
 
     /** Asks it, and blocks. Such a peer still gossips, but will never give this node a schema or a row. */
@@ -134,7 +129,7 @@ public final class FenceKeeper implements NodeFence {
             throw new Unavailable("this node is in one of the sites " + sites);
         }
         if (!unfenced.isEmpty()) {
-            throw new Unavailable("nodes " + unfenced + " are down, or run an earlier release");
+            throw new Unavailable("nodes " + unfenced + " are down");
         }
     }
 
@@ -158,7 +153,7 @@ public final class FenceKeeper implements NodeFence {
                 .thenCompose(noted -> retired.add(sites))
                 .thenCompose(added -> {
                     Fences own = own();
-                    note(own);
+                    copy.add(own.sites());
                     return retired.arrivals().endOfThoseFromRetiredSites().thenApply(ended -> own);
                 });
     }
@@ -174,7 +169,7 @@ public final class FenceKeeper implements NodeFence {
     void tick() {
         // A marker may have come with the schema, or a keyspace from someone who did not know of it.
         retired.add(copy.sites()).exceptionally(triedAgainNextTime -> null).join();
-        note(own());
+        copy.add(retired.names());
         if (isSure || !retired.names().containsAll(copy.sites())) {
             return;
         }
@@ -199,7 +194,7 @@ public final class FenceKeeper implements NodeFence {
     }
 
     private CompletableFuture<Optional<Fences>> exchange(InetAddressAndPort peer) {
-        return FENCES.askAnyRelease(peer, own().bytes())
+        return FENCES.ask(peer, own().bytes())
                 .thenApply(answer -> answer.map(Fences::of))
                 .thenCompose(answer ->
                         retired.add(answer.map(Fences::sites).orElse(Set.of())).thenApply(added -> answer));
@@ -209,18 +204,10 @@ public final class FenceKeeper implements NodeFence {
         return new Fences(knowledge(), retired.names());
     }
 
-    /** An upgrade begins with the nodes, and the servers and movers of the earlier release give no word. */
     private Knowledge knowledge() {
         if (isSure) {
             return Knowledge.SURE;
         }
-        return needsWord && !(isBeingUpgraded && retired.knowsOfRows()) ? Knowledge.BLANK : Knowledge.UNSURE;
-    }
-
-    /** No note until it has caught up, or a node that restarts within its upgrade would seem to have finished that. */
-    private void note(Fences own) {
-        if (!isBeingUpgraded) {
-            copy.add(own.sites());
-        }
+        return needsWord ? Knowledge.BLANK : Knowledge.UNSURE;
     }
 }

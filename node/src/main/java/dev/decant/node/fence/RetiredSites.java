@@ -55,11 +55,6 @@ public final class RetiredSites {
         return arrivals;
     }
 
-    /** Whether the schema has any keyspace of this site's rows. One that had a marker would have lost both. */
-    boolean knowsOfRows() {
-        return !sharedWith(Set.of(ownSite)).isEmpty();
-    }
-
     boolean isMember(InetAddressAndPort peer) {
         return members.containsKey(peer);
     }

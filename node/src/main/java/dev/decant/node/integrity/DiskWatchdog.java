@@ -126,7 +126,7 @@ public final class DiskWatchdog {
         for (InetAddressAndPort other : placeAmong(site, self)) {
             if (isStalled()) {
                 IS_STALLED
-                        .askAnyRelease(other, new byte[0])
+                        .ask(other, new byte[0])
                         .thenAccept(answer ->
                                 hear(other, answer.map(DiskWatchdog::healthIn).orElse(Health.UNHEARD)));
             } else {

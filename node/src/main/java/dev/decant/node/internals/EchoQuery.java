@@ -32,12 +32,6 @@ public record EchoQuery(String topic, Lane lane) {
         return send(peer, question).thenApply(answer -> answer.flatMap(this::carriedBy));
     }
 
-    /** The same, but a peer whose release does not know the topic answers with no bytes. */
-    public CompletableFuture<Optional<byte[]>> askAnyRelease(InetAddressAndPort peer, byte[] question) {
-        return send(peer, question)
-                .thenApply(answer -> answer.map(it -> carriedBy(it).orElse(new byte[0])));
-    }
-
     private CompletableFuture<Optional<Message<?>>> send(InetAddressAndPort peer, byte[] question) {
         return PeerRequests.ask(
                 peer, with(question, Message.out(Verb.ECHO_REQ, NoPayload.noPayload)), lane.connection());

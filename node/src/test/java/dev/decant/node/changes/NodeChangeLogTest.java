@@ -90,16 +90,14 @@ class NodeChangeLogTest {
     }
 
     @Test
-    void aDiskThatMayBeAnOldOneStartsANewLogThoughAnEarlierVersionNotedACleanStop() throws IOException {
+    void aDiskThatMayBeAnOldOneStartsANewLog() throws IOException {
         Mark mark = log.mark();
-        Path note = Files.createFile(dir.resolve("synced"));
 
         start(History.ALTERED);
 
         assertThat(read(mark)).isEmpty();
         assertThat(read(Mark.BEGINNING)).isEmpty();
         assertThat(folder.coveredAtStart()).isEmpty();
-        assertThat(note).doesNotExist();
     }
 
     @Test

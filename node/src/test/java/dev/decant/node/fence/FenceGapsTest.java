@@ -3,7 +3,6 @@ package dev.decant.node.fence;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.bulk.FenceMarkers;
 import dev.decant.node.StorageEngine;
@@ -120,41 +119,10 @@ class FenceGapsTest {
     }
 
     @Test
-    void soDoesOneThatIsPutBackToBeforeItsUpgradeIfItsNoteIsLeft() throws IOException {
-        createAKeyspaceOfThisSite();
-        keeper.fence(List.of());
-
-        assertThat(start(/* isDiskIntact= */ false, /* isDiskUpgraded= */ false).doubt())
-                .isNotEmpty();
-    }
-
-    /** No server or mover of the earlier release would ever answer it. */
-    @Test
-    void aNodeThatRestartsWithinItsUpgradeDoesNotAsk() throws IOException {
-        createAKeyspaceOfThisSite();
-        start(/* isDiskIntact= */ true, /* isDiskUpgraded= */ false).tick();
-        FenceKeeper restarted = start(/* isDiskIntact= */ false, /* isDiskUpgraded= */ false);
-        assertThat(restarted.doubt()).isEmpty();
-
-        restarted.fence(List.of(site));
-        restarted = start(/* isDiskIntact= */ false, /* isDiskUpgraded= */ false);
-        assertThat(restarted.doubt()).isEmpty();
-
-        restarted.caughtUp();
-        restarted.tick();
-        assertThat(noted("node", "secret")).contains(site);
-    }
-
-    /** That start looks like the upgrade, in which no server or mover can answer yet. */
-    @Test
-    void soDoesOneThatIsPutBackToBeforeItsUpgradeWithItsRunDir() throws IOException {
+    void soDoesOneThatHasNoNote() throws IOException {
         createAKeyspaceOfThisSite();
 
-        assumeFalse(
-                start(/* isDiskIntact= */ false, /* isDiskUpgraded= */ false)
-                        .doubt()
-                        .isEmpty(),
-                "expected to fail: it passes for an upgrade");
+        assertThat(start(/* isDiskIntact= */ false).doubt()).isNotEmpty();
     }
 
     @Test
@@ -182,19 +150,13 @@ class FenceGapsTest {
     }
 
     private FenceKeeper start(boolean isDiskIntact) throws IOException {
-        return start(isDiskIntact, /* isDiskUpgraded= */ true);
-    }
-
-    private FenceKeeper start(boolean isDiskIntact, boolean isDiskUpgraded) throws IOException {
         FenceCopy copy = new FenceCopy(runDir, "node", List.of("secret"), Set.of(site));
-        return new FenceKeeper(
-                retired, List.of(), List.of(peer), copy, isDiskIntact, /* holdsCatalog= */ false, isDiskUpgraded);
+        return new FenceKeeper(retired, List.of(), List.of(peer), copy, isDiskIntact, /* holdsCatalog= */ false);
     }
 
     private void createAKeyspaceOfThisSite() {
         LocalSchema.edit(() -> LocalSchema.createKeyspace("decant_" + site, Set.of(retired.ownSite())))
                 .join();
-        assertThat(retired.knowsOfRows()).isTrue();
     }
 
     private Set<String> noted(String node, String... secrets) throws IOException {

@@ -94,8 +94,7 @@ class FenceKeeperTest {
                 List.of(peer),
                 new FenceCopy(runDir, "node", List.of(), Set.of()),
                 /* isDiskIntact= */ true,
-                /* holdsCatalog= */ true,
-                /* isDiskUpgraded= */ true);
+                /* holdsCatalog= */ true);
         keeper.caughtUp();
         WriteHook.onPurge((storage, micros) -> atTheMemtable.pass());
     }

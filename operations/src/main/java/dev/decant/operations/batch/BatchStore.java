@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -130,23 +129,9 @@ final class BatchStore {
                 .thenCompose(everywhere -> unlist(header));
     }
 
-    /** Brings along what a mover of an earlier version has stored in this site alone. */
     CompletableFuture<List<BatchItem>> items(Header header) {
         return MetadataReads.all(ports, itemsOf(header), pageLines)
-                .thenCompose(shared -> MetadataReads.all(ports, ownItemsOf(header), pageLines)
-                        .thenCompose(own -> {
-                            Map<String, MetadataRow> rows = new TreeMap<>();
-                            shared.forEach(row -> rows.put(row.key(), row));
-                            List<MetadataRow> ahead = own.stream()
-                                    .filter(row -> !rows.containsKey(row.key())
-                                            || rows.get(row.key()).stamp() < row.stamp())
-                                    .toList();
-                            ahead.forEach(row -> rows.put(row.key(), row));
-                            return writeAll(itemsOf(header), ahead)
-                                    .thenApply(written -> rows.values().stream()
-                                            .map(BatchItem::of)
-                                            .toList());
-                        }));
+                .thenApply(rows -> rows.stream().map(BatchItem::of).toList());
     }
 
     CompletableFuture<List<BatchItem>> itemsOfAnySite(Header header) {
@@ -156,7 +141,7 @@ final class BatchStore {
 
     CompletableFuture<Void> save(Header header, List<BatchItem> items) {
         List<MetadataRow> rows = items.stream().map(BatchItem::toRow).toList();
-        return CompletableFuture.allOf(writeAll(itemsOf(header), rows), writeAll(ownItemsOf(header), rows));
+        return writeAll(itemsOf(header), rows);
     }
 
     /** The ids of this site's plans that still need a driver, unless it has lost the list, and of some whose opening failed half-way. */
@@ -229,10 +214,5 @@ final class BatchStore {
 
     private static MetadataPartition itemsOf(Header header) {
         return MetadataPartition.everywhere("batch-items/" + header.name() + "/" + header.digest());
-    }
-
-    /** The copy that movers of earlier versions read and write, for as long as an upgrade lasts. */
-    private static MetadataPartition ownItemsOf(Header header) {
-        return MetadataPartition.ofSite("batch/" + header.name() + "/" + header.digest());
     }
 }

@@ -58,7 +58,7 @@ public sealed interface Fact {
 
     /**
      * The site's servers may do without the storages that the promoted order replaces. Its row is a release that names
-     * the site, which earlier versions take for a plain one.
+     * the site.
      */
     record Switched(OrderRank rank, String site) implements Fact {
         @Override

@@ -87,7 +87,7 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
         return facts.stream().anyMatch(fact -> fact instanceof Fact.Confirmed it && it.step() == Step.PURGED);
     }
 
-    /** A mover of an earlier version only confirms. */
+    /** A promotion that replaces no storage is only confirmed. */
     boolean hasSwitched(String site) {
         // Cassandra's fence stands on every node before the others go on, so there no retired site hears of an expiry.
         boolean isOnGroups = order.target().filter(it -> !it.runs().isEmpty()).isPresent();

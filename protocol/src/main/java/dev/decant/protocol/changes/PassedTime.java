@@ -44,7 +44,7 @@ public record PassedTime(long micros, Map<String, Long> setbacks) {
         return new PassedTime(earlier, ofBoth);
     }
 
-    /** As a record's last field. It is left out if there are none, so that earlier releases can read the record. */
+    /** As a record's last field. It is left out if there are none. */
     public RecordCodec.Out writeSetbacks(RecordCodec.Out out) {
         return setbacks.isEmpty()
                 ? out

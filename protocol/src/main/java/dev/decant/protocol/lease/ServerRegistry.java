@@ -51,7 +51,6 @@ public final class ServerRegistry {
                 .list(
                         heartbeat.applied().entrySet(),
                         (out, log) -> out.text(log.getKey()).number(log.getValue()));
-        // In a field that older movers pass over. A mover that cannot read a heartbeat stops all handshakes.
         return value.bytes(ByteBuffer.allocate(Long.BYTES)
                         .putLong(heartbeat.wallMicros())
                         .array())

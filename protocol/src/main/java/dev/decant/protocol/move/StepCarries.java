@@ -217,7 +217,7 @@ record StepCarries(Ports ports, ProcessIdentity settings, Copier copier, MoveTas
 
     /**
      * All in the same way: a write that one site had lost before the fill may have been loaded from a replica that another
-     * has lost since. Nobody vouches for a retired site's writes, and a mover of an earlier version vouches for none.
+     * has lost since. Nobody vouches for a retired site's writes.
      * Only one site may do without a node, as a catch-up may have taken that node's row to one that another did without.
      */
     private boolean everySiteVouches() {

@@ -45,12 +45,7 @@ public final class RecordCodec {
 
     private static In open(byte[] value) {
         int length = value.length - Integer.BYTES;
-        int wrongBits = length < 0 ? 1 : ByteBuffer.wrap(value).getInt(length) ^ checksum(value, length);
-        // The first format had no version, and inverted its checksum.
-        if (wrongBits == ~0) {
-            throw new Unavailable("a record was written by Decant 0.1, whose catalog this release cannot read");
-        }
-        if (wrongBits != 0 || length == 0) {
+        if (length <= 0 || ByteBuffer.wrap(value).getInt(length) != checksum(value, length)) {
             throw new Unavailable("a record is damaged");
         }
         if (value[0] != VERSION) {

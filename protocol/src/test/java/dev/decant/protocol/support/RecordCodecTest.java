@@ -10,7 +10,6 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Unavailable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.zip.CRC32C;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -27,12 +26,6 @@ class RecordCodecTest {
 
         assertThat(Fact.of(floored.toRow())).isEqualTo(floored);
         assertThat(bytes).hasSize(PROMOTION.value().length + 1).startsWith(Arrays.copyOf(PROMOTION.value(), fields));
-    }
-
-    @Test
-    void aRecordOfTheFirstReleaseIsRefusedByName() {
-        // What 0.1 stored for a fact without fields.
-        assertRefused(() -> RecordCodec.read(HexFormat.of().parseHex("ffffffff"), in -> ""), "Decant 0.1");
     }
 
     @Test

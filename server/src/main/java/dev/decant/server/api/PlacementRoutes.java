@@ -84,7 +84,7 @@ public record PlacementRoutes(PlanCommands plans, Function<Placement, Completabl
         if (!call.path("name").matches(NAME)) {
             throw Problem.invalid("invalid-placement", "a placement's name must match " + NAME);
         }
-        // Nodes of an earlier release would take its keyspace for the marker of a retired site.
+        // Its keyspace would be named like the oldest markers of a retired site, which still count.
         if (call.path("name").startsWith("retired-")) {
             throw Problem.invalid("invalid-placement", "a new placement's name must not begin with retired-");
         }

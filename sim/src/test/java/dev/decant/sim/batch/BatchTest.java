@@ -1023,24 +1023,20 @@ class BatchTest {
         assertThat(tablesOn("cold")).isEqualTo(TABLES);
     }
 
-    /** An earlier version kept the items in the batch's own site alone. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aBatchOfAnEarlierVersionGoesOnOrSaysThatItsLinesAreLost(boolean lost) {
+    @Test
+    void aBatchSaysThatItsLinesAreLost() {
         start(1);
         deployment.movers().forEach(mover -> mover.machine().crash());
         apply(EAST, allToCold());
         eraseSharedItems(1);
-        if (lost) {
-            world.store().loseSitePartitions(EAST);
-        }
+        world.store().loseSitePartitions(EAST);
         world.runFor(Duration.ofSeconds(1));
         deployment.movers().forEach(SimulatedProcess::restart);
         await(() -> status(EAST).hasEnded());
 
-        assertThat(tablesOn("cold")).isEqualTo(lost ? 0 : TABLES);
-        assertThat(status(EAST).progress().moves().refused()).isEqualTo(lost ? TABLES : 0);
-        assertThat(status(EAST).progress().problems()).hasSize(lost ? 1 : 0);
+        assertThat(tablesOn("cold")).isZero();
+        assertThat(status(EAST).progress().moves().refused()).isEqualTo(TABLES);
+        assertThat(status(EAST).progress().problems()).hasSize(1);
     }
 
     @Test
@@ -1124,7 +1120,7 @@ class BatchTest {
     }
 
     @Test
-    void aPausedBatchOfAnEarlierVersionThatLostItsLinesLeavesNoMovePaused() {
+    void aPausedBatchThatLostItsLinesLeavesNoMovePaused() {
         start(1);
         apply(EAST, held());
         world.runFor(Duration.ofSeconds(10));
@@ -1256,7 +1252,7 @@ class BatchTest {
     private Machine applyAndFindDriver(String plan) {
         List<Machine> readers = new ArrayList<>();
         world.store().setFaultInjector(call -> {
-            if (call.verb() == Call.Verb.READ && call.target().toString().startsWith("batch/")) {
+            if (call.verb() == Call.Verb.READ && call.target().toString().startsWith("batch-items/")) {
                 readers.add(call.caller());
             }
             return Optional.empty();
