@@ -108,6 +108,7 @@ public final class Story {
                 awaitCue(() -> timesSeen(words.word(2)) > before);
             }
             case "nodes" -> ending.eventually("P4", world.nodes()::unready);
+            case "document" -> ending.eventually("P1", () -> unread(words.word(2), words.word(3)));
             case "table" -> ending.eventually("P4", this::unready);
             case "agreement" -> ending.eventually("P3", ending::disagreement);
             default -> ending.eventually("P4", () -> shortOf(words));
@@ -128,6 +129,11 @@ public final class Story {
             }
         }
         return "";
+    }
+
+    private String unread(String key, String document) {
+        String read = world.await(requests.run(StoryCommand.of("get " + key)));
+        return read.equals(document) ? "" : key + " reads as " + read + ", though a disk has " + document;
     }
 
     private String shortOf(StoryCommand words) {
