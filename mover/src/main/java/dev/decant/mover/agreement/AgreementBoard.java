@@ -36,12 +36,9 @@ import java.util.stream.Stream;
  * them. Any site can tell the age of its own beacon in that echo.
  */
 public final class AgreementBoard implements Agreement {
-    /** Stands in the place of a placement, and can be the name of none. */
-    static final String CATALOG = "!catalog";
 
     private static final MetadataPartition BEACONS = MetadataPartition.everywhere("beacons");
     private static final MetadataPartition ECHOES = MetadataPartition.everywhere("echoes");
-    private static final String URGENT = " asks";
 
     /** The writes to a placement that one site acknowledged, as another site, or the same, has them. */
     record Flow(String placement, String from, String to) {
@@ -57,14 +54,10 @@ public final class AgreementBoard implements Agreement {
     public record Echo(@Tag(1) List<Moment> beacons, @Tag(2) String waitingFor) {
         static final Echo NONE = new Echo(List.of(), "");
 
-        /** Negative if it is later than that moment. */
         Optional<Duration> ageAt(Moment moment) {
             return beacons.stream().flatMap(it -> moment.since(it).stream()).min(Comparator.naturalOrder());
         }
     }
-
-    /** @param urgency changes whenever a repair waits for an echo */
-    record Beacons(List<Moment> moments, long urgency) {}
 
     private final Ports ports;
     private final Settings settings;
@@ -77,7 +70,7 @@ public final class AgreementBoard implements Agreement {
     }
 
     /** Some moment during this call, by as many of the clocks as answer soon. */
-    CompletableFuture<Moment> now() {
+    private CompletableFuture<Moment> now() {
         return store.directory().group(Group.CATALOG).thenCompose(catalog -> {
             List<Moment.Reading> readings = new ArrayList<>();
             CompletableFuture<Moment> moment = new CompletableFuture<>();
@@ -108,21 +101,15 @@ public final class AgreementBoard implements Agreement {
         });
     }
 
-    CompletableFuture<Moment> postBeacon(boolean isUrgent) {
-        return now().thenCompose(moment -> replace(BEACONS, settings.site() + (isUrgent ? URGENT : ""), last -> moment)
-                .thenApply(posted -> moment));
+    CompletableFuture<Void> postBeacon() {
+        return now().thenCompose(moment -> replace(BEACONS, settings.site(), last -> moment));
     }
 
-    CompletableFuture<Beacons> beacons() {
+    CompletableFuture<List<Moment>> beacons() {
         return all(BEACONS)
-                .thenApply(rows -> new Beacons(
-                        rows.stream()
-                                .map(it -> Tagged.decode(Moment.class, it.value()))
-                                .toList(),
-                        rows.stream()
-                                .filter(it -> it.key().endsWith(URGENT))
-                                .mapToLong(MetadataRow::stamp)
-                                .sum()));
+                .thenApply(rows -> rows.stream()
+                        .map(it -> Tagged.decode(Moment.class, it.value()))
+                        .toList());
     }
 
     CompletableFuture<Void> echo(Flow flow, List<Moment> beacons) {
@@ -144,7 +131,7 @@ public final class AgreementBoard implements Agreement {
     }
 
     /** From those sites to every other. A site that is alone still has its old copies to carry from. */
-    Stream<Flow> flows(String placement, List<String> from) {
+    private Stream<Flow> flows(String placement, List<String> from) {
         List<String> sites = settings.sites();
         return from.stream()
                 .flatMap(one -> sites.stream()

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** A mover's share of keeping the {@link AgreementBoard} up to date. Each flow has its own rounds, so a lost site holds up no other. */
 public final class AgreementRounds implements Repairs {
@@ -35,11 +34,10 @@ public final class AgreementRounds implements Repairs {
     private final AgreementBoard board;
     private final Barriers barriers;
     private final GroupTidier tidier;
-    private final PeriodicTask sharing;
+
     private final List<PeriodicTask> routines;
     private final Map<Flow, PeriodicTask> rounds = new LinkedHashMap<>();
     private final RepairCounts counts = new RepairCounts();
-    private long urgency;
 
     public AgreementRounds(
             Ports ports,
@@ -47,7 +45,8 @@ public final class AgreementRounds implements Repairs {
             MoverMembership membership,
             AgreementBoard board,
             Barriers barriers,
-            GroupTidier tidier) {
+            GroupTidier tidier,
+            RequestedRepairRunner.Reader repair) {
         this.ports = ports;
         this.settings = settings;
         this.membership = membership;
@@ -55,20 +54,12 @@ public final class AgreementRounds implements Repairs {
         this.barriers = barriers;
         this.tidier = tidier;
         Limits limits = settings.limits();
-        this.sharing = new PeriodicTask(ports, limits::heartbeat, this::share);
+
         this.routines = List.of(
-                sharing,
+                new PeriodicTask(ports, limits::heartbeat, this::share),
                 new PeriodicTask(
-                        ports,
-                        limits::lately,
-                        () -> membership.owns("beacon") ? board.postBeacon(false) : Async.done()),
-                new RequestedRepairRunner(
-                                ports,
-                                limits,
-                                membership,
-                                (reading, tables, wanted) ->
-                                        new BarrierRepair(ports, settings, board, barriers, tables).run(wanted))
-                        .routine(),
+                        ports, limits::lately, () -> membership.owns("beacon") ? board.postBeacon() : Async.done()),
+                new RequestedRepairRunner(ports, limits, membership, repair).routine(),
                 new RepairAdoption(ports, settings, membership).routine());
     }
 
@@ -93,9 +84,8 @@ public final class AgreementRounds implements Repairs {
     }
 
     private CompletableFuture<Void> share() {
-        List<Flow> own = Stream.concat(
-                        Stream.of(AgreementBoard.CATALOG),
-                        board.placements().stream().map(Placement::name))
+        List<Flow> own = board.placements().stream()
+                .map(Placement::name)
                 .filter(name -> membership.owns("groups of " + name))
                 .flatMap(name -> settings.sites().stream().map(from -> new Flow(name, from, settings.site())))
                 .toList();
@@ -117,21 +107,14 @@ public final class AgreementRounds implements Repairs {
                 task.start();
             }
         }
-        return own.isEmpty()
-                ? Async.done()
-                : board.beacons().thenAccept(beacons -> {
-                    if (beacons.urgency() != urgency) {
-                        urgency = beacons.urgency();
-                        List.copyOf(rounds.values()).forEach(PeriodicTask::hurry);
-                    }
-                });
+        return Async.done();
     }
 
     /** Says whether every site had posted a beacon. */
     private CompletableFuture<Boolean> round(Flow flow) {
         // A table's facts come by the catalog, and say which of its copies clients read.
         return board.beacons()
-                .thenCompose(beacons -> barriers.pass(Group.CATALOG, flow.from())
+                .thenCompose(beacons -> barriers.pass(Group.CATALOG, flow.from(), flow.to())
                         .thenCompose(passed -> Async.forEach(
                                 board.placements().stream()
                                         .filter(it -> it.name().equals(flow.placement()))
@@ -140,11 +123,10 @@ public final class AgreementRounds implements Repairs {
                                 placement -> Async.forEach(
                                                 placement.groups(),
                                                 GROUPS_AT_ONCE,
-                                                group -> barriers.pass(group, flow.from()))
+                                                group -> barriers.pass(group, flow.from(), flow.to()))
                                         .thenCompose(covered -> tidier.tidy(placement))))
-                        .thenCompose(tidied -> board.echo(flow, beacons.moments()))
-                        .thenApply(echoed ->
-                                beacons.moments().size() >= settings.sites().size()))
+                        .thenCompose(tidied -> board.echo(flow, beacons))
+                        .thenApply(echoed -> beacons.size() >= settings.sites().size()))
                 .exceptionallyCompose(failure -> board.explain(
                                 flow, String.valueOf(Async.cause(failure).getMessage()))
                         .thenCompose(explained -> CompletableFuture.failedFuture(failure)));

@@ -3,8 +3,10 @@ package dev.decant.mover.groups;
 import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.mover.pacing.Pacer;
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.Event;
@@ -107,6 +109,23 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 .thenApply(carried -> total[0]);
     }
 
+    /** From each of a site's replicas that answers, for each copy that was live there and is not. */
+    CompletableFuture<Void> carryFromOldCopies(String table, TableIncarnation incarnation, String site) {
+        Optional<Storage> keeper = incarnation.lastSwitchIn(site);
+        List<Storage> old = incarnation.everLive(List.of(site)).stream()
+                .filter(it ->
+                        keeper.isPresent() && !live(incarnation, site).contains(it) && Safeguard.LATE_CARRY.holds())
+                .toList();
+        return Async.forEach(
+                old,
+                1,
+                storage -> forEachShard(
+                        storage,
+                        shard -> replicas.answering(site, shard)
+                                .thenCompose(answers -> Async.map(
+                                        answers, it -> carryLate(it.from(), shard, table, keeper.orElseThrow())))));
+    }
+
     /** Gives the keeper's quorum all that one replica has of a copy which no client reads. */
     CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper) {
         Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0);
@@ -151,6 +170,10 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                         keeper.runOf(shard.range().to() - 1))
                 .mapToObj(run -> Shard.of(keeper, keeper.rangeOfRun(run).from()))
                 .toList();
+    }
+
+    static List<Storage> live(TableIncarnation incarnation, String site) {
+        return incarnation.orMaybeServed(incarnation.viewIn(site).live());
     }
 
     static CompletableFuture<Void> forEachShard(Storage storage, Function<Shard, CompletableFuture<?>> work) {

@@ -136,7 +136,9 @@ public final class GroupSteps implements StepWork {
                 Safeguard.SOURCE_BARRIER.holds() ? sources(incarnation) : List.<Storage>of(),
                 1,
                 source -> Copies.forEachShard(
-                        source, shard -> Async.map(settings.sites(), site -> barriers.pass(shard.group(), site))));
+                        source,
+                        shard -> Async.map(
+                                settings.sites(), site -> barriers.pass(shard.group(), site, settings.site()))));
     }
 
     /** A long round leaves much to the next step, and says little of what the target has now. So another follows it. */

@@ -147,24 +147,11 @@ public final class LostShards {
                 .filter(it -> it.runs().stream().anyMatch(run -> groups.contains(run.group())))
                 .toList();
         return Async.map(doubted, storage -> restore(table, incarnation, storage, audits::isStarted))
-                .thenCompose(restored -> doubted.isEmpty() ? Async.done() : carryFromOldCopies(table, incarnation));
-    }
 
-    /** The disks may also be old ones, which lack what a retained copy had given them. */
-    private CompletableFuture<Void> carryFromOldCopies(String table, TableIncarnation incarnation) {
-        Optional<Storage> keeper = incarnation.lastSwitchIn(settings.site());
-        List<Storage> old = incarnation.everLive(settings.sites()).stream()
-                .filter(it -> keeper.isPresent() && !live(incarnation).contains(it) && Safeguard.LATE_CARRY.holds())
-                .toList();
-        return Async.forEach(
-                old,
-                1,
-                storage -> Copies.forEachShard(
-                        storage,
-                        shard -> replicas.answering(settings.site(), shard)
-                                .thenCompose(answers -> Async.map(
-                                        answers,
-                                        it -> copies.carryLate(it.from(), shard, table, keeper.orElseThrow())))));
+                // The disks may also be old ones, which lack what a retained copy had given them.
+                .thenCompose(restored -> doubted.isEmpty()
+                        ? Async.done()
+                        : copies.carryFromOldCopies(table, incarnation, settings.site()));
     }
 
     /** Done when some replica of this site has each shard of the storage. Its neighbours copy it by themselves. */
@@ -269,31 +256,15 @@ public final class LostShards {
                 .handle((filled, failure) -> failure == null);
     }
 
-    /** An operator's word: the table's live shards that no site has are served again, with only what has reached them since. */
-    public CompletableFuture<Void> openEmpty(String table) {
-        return catalog.load(table)
-                .thenCompose(facts -> Async.forEach(
-                        readable(facts).stream()
-                                .flatMap(it -> live(it).stream())
-                                .toList(),
-                        1,
-                        storage -> Copies.forEachShard(
-                                storage,
-                                shard -> Async.map(settings.sites(), site -> holderIn(site, shard))
-                                        .thenCompose(holders -> holders.stream().allMatch(Optional::isEmpty)
-                                                ? copies.open(table, shard).thenAccept(opened -> {})
-                                                : Async.done()))));
-    }
-
     private static String describe(Storage storage, Shard shard) {
         return "group " + Group.nameOf(shard.group()) + " of storage " + storage;
     }
 
     private List<Storage> live(TableIncarnation incarnation) {
-        return incarnation.orMaybeServed(incarnation.viewIn(settings.site()).live());
+        return Copies.live(incarnation, settings.site());
     }
 
-    private static List<TableIncarnation> readable(TableFacts facts) {
+    static List<TableIncarnation> readable(TableFacts facts) {
         return Stream.concat(facts.current().stream(), facts.retained().flatMap(it -> it.retained().stream()))
                 .toList();
     }

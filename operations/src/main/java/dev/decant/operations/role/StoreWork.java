@@ -5,6 +5,7 @@ import dev.decant.mover.agreement.AgreementRounds;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints;
 import dev.decant.mover.copy.PassRunner;
+import dev.decant.mover.groups.BarrierRepair;
 import dev.decant.mover.groups.Copies;
 import dev.decant.mover.groups.FillChunks;
 import dev.decant.mover.groups.GroupSteps;
@@ -95,7 +96,9 @@ record StoreWork(StepWork steps, PassRunner passes, Repairs repairs, List<Period
                         parts.membership,
                         new AgreementBoard(ports, settings, store),
                         barriers,
-                        new GroupTidier(ports, settings, parts.catalog(), copies, lost)),
+                        new GroupTidier(ports, settings, parts.catalog(), copies, lost),
+                        (id, tables, wanted) ->
+                                new BarrierRepair(ports, settings, copies, barriers).run(id, tables, wanted)),
                 List.of(passes.helping(), lost.routine()));
     }
 }

@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A barrier gives this site's quorum of a group all that another site had acknowledged before. It takes the whole vectors of a
- * quorum there, and waits until a quorum here covers them. It is about no shard, so any number of moves share it, and one dead
+ * A barrier gives one site's quorum of a group all that another site had acknowledged before. It takes the whole vectors of a
+ * quorum of the other, and waits until a quorum of the one covers them. It is about no shard, so any number of moves share it, and one dead
  * replica in each site does not delay it.
  */
 public final class Barriers {
@@ -28,24 +28,26 @@ public final class Barriers {
 
     private record Link(long group, String site) {}
 
+    private record Barrier(long group, String from, String to) {}
+
     private final Quorums quorums;
     private final StoreLimits limits;
     private final SharedRounds<Link, Link, LogVector> vectors =
             new SharedRounds<>(Integer.MAX_VALUE, (link, all) -> ask(link));
-    private final SharedRounds<Link, Link, Void> barriers =
-            new SharedRounds<>(Integer.MAX_VALUE, (link, all) -> run(link));
+    private final SharedRounds<Barrier, Barrier, Void> barriers =
+            new SharedRounds<>(Integer.MAX_VALUE, (barrier, all) -> run(barrier));
 
     /** Behind a lasting backlog, marks that are taken anew too soon would never be covered. */
-    private final Map<Link, Integer> failures = new HashMap<>();
+    private final Map<Barrier, Integer> failures = new HashMap<>();
 
     public Barriers(Quorums quorums, StoreLimits limits) {
         this.quorums = quorums;
         this.limits = limits;
     }
 
-    public CompletableFuture<Void> pass(long group, String site) {
-        Link link = new Link(group, site);
-        return site.equals(quorums.peers().site()) ? Async.done() : barriers.join(link, link);
+    public CompletableFuture<Void> pass(long group, String from, String to) {
+        Barrier barrier = new Barrier(group, from, to);
+        return from.equals(to) ? Async.done() : barriers.join(barrier, barrier);
     }
 
     /** All that a quorum of that site has, at some moment after this call. */
@@ -60,26 +62,25 @@ public final class Barriers {
                         quorum.stream().map(Answer::body).map(Marks::vector).reduce(LogVector.EMPTY, LogVector::raise));
     }
 
-    private CompletableFuture<Void> run(Link link) {
-        Duration patience = limits.callTimeout().multipliedBy(2L << failures.getOrDefault(link, 0));
-        return vectors.join(link, link)
+    private CompletableFuture<Void> run(Barrier barrier) {
+        Duration patience = limits.callTimeout().multipliedBy(2L << failures.getOrDefault(barrier, 0));
+        return vectorOf(barrier.group, barrier.from)
                 .thenCompose(vector -> quorums.askAll(
-                                link.group,
-                                quorums.peers().site(),
+                                barrier.group,
+                                barrier.to,
                                 holder -> quorums.peers()
                                         .call(
                                                 holder,
                                                 ReplicaCalls.COVER,
                                                 new ReplicaCalls.Cover(vector, List.of(), patience),
                                                 patience.plus(limits.callTimeout())))
-                        .thenRun(() -> failures.remove(link))
+                        .thenRun(() -> failures.remove(barrier))
                         // Only a quorum that answers can be said to lag.
-                        .exceptionallyCompose(failure -> vectorOf(
-                                        link.group, quorums.peers().site())
+                        .exceptionallyCompose(failure -> vectorOf(barrier.group, barrier.to)
                                 .thenRun(() -> {
-                                    failures.merge(link, 1, (before, one) -> Math.min(MOST_DOUBLINGS, before + 1));
+                                    failures.merge(barrier, 1, (before, one) -> Math.min(MOST_DOUBLINGS, before + 1));
                                     throw new Unavailable(
-                                            quorums.peers().site() + " to take " + BACKLOG + " from " + link.site,
+                                            barrier.to + " to take " + BACKLOG + " from " + barrier.from,
                                             Async.cause(failure));
                                 })));
     }

@@ -135,13 +135,9 @@ final class Carrier {
         });
     }
 
-    /**
-     * Whether the keeper has the shard's unlogged rows. A fill that was cut short has left no lineage, and no table's name. Its rows
-     * are only copies, which are looked at once, before they are deleted.
-     */
+    /** Whether the keeper has the shard's unlogged rows. A fill that was cut short has left no lineage, and no table's name. */
     private static boolean isAccountedFor(ShardRecord shard, Lineage kept) {
-        boolean mayBePartial = shard.state().isSealed() && shard.table().isEmpty();
-        return (!mayBePartial && kept.covers(shard.lineage())) || !Safeguard.CARRY_CHECKS_FILLS.holds();
+        return (!shard.table().isEmpty() && kept.covers(shard.lineage())) || !Safeguard.CARRY_CHECKS_FILLS.holds();
     }
 
     /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */

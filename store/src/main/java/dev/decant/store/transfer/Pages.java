@@ -8,7 +8,10 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.TransferCalls.Leaf;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -97,5 +100,33 @@ final class Pages {
                         i == 0 ? range.from() : leaves.get(i - 1).end(),
                         leaves.get(i).end()))
                 .toList());
+    }
+
+    /**
+     * Of the intact rows with these keys, which ascend. They are mostly all the rows of a range, and a scan then costs far less than a read of each.
+     */
+    static List<RowHead> heads(ReplicaSnapshot snapshot, Shard shard, List<Key> keys) {
+        Workbench.requireFilled(snapshot.shard(shard));
+        NavigableSet<Key> rest = new TreeSet<>(keys);
+        List<RowHead> heads = new ArrayList<>();
+        Consumer<Row> add = row -> {
+            if (row.isIntact()) {
+                heads.add(row.head());
+            }
+        };
+        int[] strangersLeft = {keys.size()};
+        snapshot.scan(shard, rest.first(), rest.last().hash() + 1, row -> {
+            if (rest.contains(row.key())) {
+                add.accept(row);
+            } else {
+                strangersLeft[0]--;
+            }
+            rest.headSet(row.key(), true).clear();
+            return strangersLeft[0] > 0;
+        });
+        if (strangersLeft[0] <= 0) {
+            rest.forEach(key -> snapshot.get(shard, key).ifPresent(add));
+        }
+        return heads;
     }
 }

@@ -3,7 +3,6 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
-import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
@@ -17,7 +16,6 @@ import dev.decant.store.port.NodePorts;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.Quorums;
 import dev.decant.store.replica.LocalReplica;
-import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.replica.ShardCopier;
 import dev.decant.store.transfer.TransferCalls.AskInventory;
 import dev.decant.store.transfer.TransferCalls.Heads;
@@ -100,7 +98,10 @@ public final class Transfers implements ShardCopier {
                 (site, open) ->
                         run.markFilled(open.shard(), open.table(), Lineage.NONE).thenApply(opened -> Call.NOTHING));
         handlers.on(
-                TransferCalls.HEADS, (site, read) -> bench.read(Optional.empty(), snapshot -> heads(snapshot, read)));
+                TransferCalls.HEADS,
+                (site, read) -> bench.read(
+                        Optional.empty(),
+                        snapshot -> new Heads(snapshot.vector(), Pages.heads(snapshot, read.shard(), read.keys()))));
         handlers.on(TransferCalls.KEEP, (site, write) -> {
             Workbench.requireFilled(run.shard(write.shard()));
             write.rows().forEach(row -> Pages.requireIntact(write.shard(), row));
@@ -133,17 +134,6 @@ public final class Transfers implements ShardCopier {
     private static <Q extends Record, A extends Record> void answer(
             Handlers handlers, Call<Q, A> call, Function<Q, A> atOnce) {
         handlers.on(call, (site, request) -> CompletableFuture.completedFuture(atOnce.apply(request)));
-    }
-
-    private static Heads heads(ReplicaSnapshot snapshot, ReplicaCalls.Read read) {
-        Workbench.requireFilled(snapshot.shard(read.shard()));
-        return new Heads(
-                snapshot.vector(),
-                read.keys().stream()
-                        .flatMap(key -> snapshot.get(read.shard(), key).stream())
-                        .filter(Row::isIntact)
-                        .map(Row::head)
-                        .toList());
     }
 
     private static Inventory inventory(LocalReplica run, AskInventory ask) {
