@@ -34,11 +34,10 @@ public final class StorageMain {
             return 0;
         } catch (IOException | InterruptedException | RuntimeException e) {
             Throwable cause = Async.cause(e);
-            if (cause instanceof IllegalArgumentException || cause instanceof DiskFailure) {
-                System.err.println("the node cannot start: " + cause.getMessage());
-            } else {
-                System.err.println("the node cannot start: " + cause);
-            }
+            boolean isInWords = cause instanceof IllegalArgumentException
+                    || cause instanceof DiskFailure
+                    || cause.getClass() == IOException.class;
+            System.err.println("the node cannot start: " + (isInWords ? cause.getMessage() : cause));
             return 1;
         }
     }
