@@ -29,15 +29,15 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
 
     NodeBudget(WorkBudget budget, MeterRegistry meters) {
         this.budget = budget;
-        syncs = Timer.builder("decant.node.sync")
+        syncs = Timer.builder("decant.storage.sync")
                 .description("How long a synced write takes")
                 .register(meters);
-        var lookups = Counter.builder("decant.node.lookups")
+        var lookups = Counter.builder("decant.storage.lookups")
                 .description("Rows of tables that were looked up by their keys")
                 .withRegistry(meters);
         fromMemory = lookups.withTag("from", "memory");
         fromFiles = lookups.withTag("from", "files");
-        var ingested = Counter.builder("decant.node.ingested.bytes")
+        var ingested = Counter.builder("decant.storage.ingested.bytes")
                 .description("What copies have brought, before compression")
                 .withRegistry(meters);
         ingestedAsFiles = ingested.withTag("as", "files");

@@ -55,15 +55,15 @@ final class StorageGauges {
                 "What background work may use of its cores",
                 () -> workers.follow(BackgroundPolicy.DEFAULT).budget());
         gauge(meters, "replicas.compacting", "Those with a flush, a compaction or reclaiming to do", disks::compacting);
-        FunctionCounter.builder("decant.node.background.cpu.seconds", budget, it -> it.spentNanos() / 1e9)
+        FunctionCounter.builder("decant.storage.background.cpu.seconds", budget, it -> it.spentNanos() / 1e9)
                 .description("What background work has been charged")
                 .register(meters);
-        FunctionCounter.builder("decant.node.compacted.bytes", disks, it -> (double) it.compactedBytes())
+        FunctionCounter.builder("decant.storage.compacted.bytes", disks, it -> (double) it.compactedBytes())
                 .description("What compaction has read")
                 .register(meters);
     }
 
     private static void gauge(MeterRegistry meters, String name, String description, Supplier<Number> value) {
-        Gauge.builder("decant.node." + name, value).description(description).register(meters);
+        Gauge.builder("decant.storage." + name, value).description(description).register(meters);
     }
 }

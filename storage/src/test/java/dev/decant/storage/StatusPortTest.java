@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class StatusPortTest {
     private volatile CompletableFuture<String> waitingFor = CompletableFuture.completedFuture("");
-    private final StatusPort port = new StatusPort(() -> waitingFor, () -> "decant_node_ready 1\n");
+    private final StatusPort port = new StatusPort(() -> waitingFor, () -> "decant_storage_ready 1\n");
     private final InetSocketAddress address = port.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .join();
 
@@ -35,7 +35,7 @@ class StatusPortTest {
         assertThat(ask("GET /healthz HTTP/1.1")).startsWith("HTTP/1.1 200");
         waitingFor = CompletableFuture.failedFuture(new TimeoutException());
         assertThat(ask("GET /readyz HTTP/1.1")).startsWith("HTTP/1.1 503");
-        assertThat(ask("GET /metrics HTTP/1.1")).endsWith("decant_node_ready 1\n");
+        assertThat(ask("GET /metrics HTTP/1.1")).endsWith("decant_storage_ready 1\n");
     }
 
     @Test

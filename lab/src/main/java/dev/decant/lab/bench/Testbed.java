@@ -116,7 +116,7 @@ final class Testbed implements AutoCloseable {
         }
         ClusterMetrics nodes = new ClusterMetrics(cluster, ClusterProcess.Role.STORAGE);
         long deadline = System.nanoTime() + COMPACTION_PATIENCE.toNanos();
-        while (nodes.sum("decant_node_replicas_compacting") > 0) {
+        while (nodes.sum("decant_storage_replicas_compacting") > 0) {
             if (System.nanoTime() - deadline > 0) {
                 throw new IllegalStateException("the nodes are still compacting");
             }

@@ -212,6 +212,10 @@ final class RocksDisk implements Disk {
         return scrubber;
     }
 
+    SyncWriter writer() {
+        return writer;
+    }
+
     FileWatch watch() {
         return watch;
     }

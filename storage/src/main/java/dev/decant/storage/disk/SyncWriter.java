@@ -38,6 +38,7 @@ final class SyncWriter {
     /** A write that RocksDB shows as soon as its sequence number has passed this one. */
     private record Uncounted(long sequenceBefore, CompletableFuture<Void> counted) {}
 
+    static final int LOOKS_AT_A_STALL = 60;
     static final CompletableFuture<Void> COUNTED = CompletableFuture.completedFuture(null);
 
     private static final long MOST_BYTES_A_SYNC = 4 << 20;
@@ -55,6 +56,8 @@ final class SyncWriter {
     private boolean isClosing;
     private Tally tally;
     private volatile @Nullable Uncounted uncounted;
+    private @Nullable Uncounted lookedAt;
+    private int looksAtIt;
 
     SyncWriter(Database database, Proof proof, DiskActivity activity) {
         this.database = database;
@@ -86,6 +89,20 @@ final class SyncWriter {
     CompletableFuture<Void> whenCounted(RocksDB rocks) {
         Uncounted last = uncounted;
         return last == null || rocks.getLatestSequenceNumber() == last.sequenceBefore ? COUNTED : last.counted;
+    }
+
+    /**
+     * Fails the disk if one write has been under way for {@link #LOOKS_AT_A_STALL} calls of this, so that its replica stops
+     * voting and its node says why. Looks are counted, and not time, since a paused process is no stalled disk.
+     */
+    @SuppressWarnings("ReferenceEquality") // that very write
+    void lookForStall() {
+        Uncounted now = uncounted;
+        looksAtIt = now != null && now == lookedAt ? looksAtIt + 1 : 1;
+        lookedAt = now;
+        if (looksAtIt == LOOKS_AT_A_STALL) {
+            database.fail(Failures.passing("a write to " + database.folder() + " does not end"));
+        }
     }
 
     /** Ends once what is queued is done, and closes the database and its proof. */

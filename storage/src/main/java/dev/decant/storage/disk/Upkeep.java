@@ -50,7 +50,10 @@ final class Upkeep implements AutoCloseable {
     }
 
     void start() {
-        every(Duration.ofMillis(500), this::paceCompaction);
+        every(Duration.ofMillis(500), () -> {
+            forEachDisk(disk -> disk.writer().lookForStall());
+            paceCompaction();
+        });
         every(Duration.ofSeconds(1), this::watch);
         every(Duration.ofSeconds(1), this::reclaim);
     }

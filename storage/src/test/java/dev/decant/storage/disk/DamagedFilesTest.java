@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -335,6 +336,26 @@ class DamagedFilesTest {
         assertThat(disk.proof()).isPresent();
         assertThat(Rows.in(disk)).isEqualTo(history.get(history.size() - 1));
         write("z", 1);
+    }
+
+    /** The next log is a pipe, whose opening waits for a reader. */
+    @Test
+    void aWriteThatNeverEndsFailsTheDisk() throws IOException, InterruptedException {
+        int next = Integer.parseInt(last("[0-9]+\\..*").getFileName().toString().substring(0, 6)) + 1;
+        Path pipe = machine.replica().resolve("%06d.log".formatted(next));
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        await(disk.write(Rows.putAll(Rows.entries("fills the write buffer", 5000))));
+        CompletableFuture<Void> stalled = disk.write(Rows.put("a", "1"));
+        while (!machine.failure.isDone() && !stalled.isDone()) {
+            disk.writer().lookForStall();
+            Thread.sleep(1);
+        }
+        assertThat(stalled).isNotDone();
+        try (FileChannel reader = FileChannel.open(pipe)) {
+            assertThatThrownBy(() -> await(stalled)).hasMessageContaining("does not end");
+        }
+        assertFailed(DiskFailure.Kind.PASSING);
     }
 
     private void assertFailed(DiskFailure.Kind kind) {
