@@ -216,7 +216,7 @@
       <properties>
         <tests.excludedTags>none-of-them</tests.excludedTags>
         <!-- The heap that a test gets on 24 GiB. Left alone, each JVM would fill a quarter of a larger machine. -->
-        <argLine>-Xmx6g -Djava.io.tmpdir=${env.TMPDIR}</argLine>
+        <argLine>-Xmx6g -XX:ActiveProcessorCount=${tests.cores} -Djava.io.tmpdir=${env.TMPDIR}</argLine>
       </properties>
       <build>
         <plugins>

@@ -24,6 +24,10 @@ final class JavaJobs {
     private static final Pattern CLOSING_LINE =
             Pattern.compile("\\[\\w+] Tests run: (\\d+), Failures: (\\d+), Errors: (\\d+), Skipped: (\\d+)");
 
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    /** Seeds would take every core, and even at a low priority that leaves the clusters beside them no slack. */
+    private static final int CORES_OF_A_SIMULATION = 4;
+
     private JavaJobs() {}
 
     static List<Job> in(Path root, Predicate<String> chosen, Predicate<String> hasCost) throws IOException {
@@ -70,7 +74,7 @@ final class JavaJobs {
     private static Job job(String name, String module, List<String> types) {
         return new Job(
                 name,
-                module.equals("sim") ? Company.YIELDS : Company.USUAL,
+                Company.USUAL,
                 folder -> List.of(
                         "env",
                         "MAVEN_OPTS=-Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1",
@@ -80,6 +84,7 @@ final class JavaJobs {
                         "-Dmaven.repo.local=" + System.getProperty("localRepository"),
                         "-Dquick",
                         "-Pbuilt",
+                        "-Dtests.cores=" + (module.equals("sim") ? Math.min(CORES, CORES_OF_A_SIMULATION) : CORES),
                         "--projects=" + module,
                         "--also-make",
                         "-Dtest=" + String.join(",", types),

@@ -14,8 +14,6 @@ record Job(String name, Company company, Function<Path, List<String>> command, J
     /** How a job gets along with others. */
     enum Company {
         USUAL,
-        /** It looks at no clock, so it runs at a low priority, on whatever cores are idle. */
-        YIELDS,
         /** It overloads the machine on purpose. */
         ALONE
     }

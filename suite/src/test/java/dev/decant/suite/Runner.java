@@ -50,7 +50,7 @@ final class Runner {
             Admission admission = new Admission(machine.whole(), machine.free());
             if (!waiting.isEmpty() && mayStart(waiting.element(), admission)) {
                 Job job = waiting.remove();
-                running.add(new RunningJob(job, needs(job), root, logs));
+                running.add(new RunningJob(job, cost(job).needs(), root, logs));
                 tell("started " + job.name());
             }
             Thread.sleep(BETWEEN_LOOKS.toMillis());
@@ -65,7 +65,8 @@ final class Runner {
         return wantsNoCompany
                 ? running.isEmpty()
                 : admission.admits(
-                        needs(job), running.stream().map(RunningJob::claim).toList());
+                        cost(job).needs(),
+                        running.stream().map(RunningJob::claim).toList());
     }
 
     private void look() throws IOException {
@@ -92,12 +93,6 @@ final class Runner {
 
     private Cost cost(Job job) {
         return costs.getOrDefault(job.name(), Cost.UNKNOWN);
-    }
-
-    /** What a job that yields was seen to use says only how many cores were idle. */
-    private Resources needs(Job job) {
-        Resources needs = cost(job).needs();
-        return job.company() == Company.YIELDS ? needs.withCores(0) : needs;
     }
 
     private Duration elapsed() {

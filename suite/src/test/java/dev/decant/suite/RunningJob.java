@@ -3,7 +3,6 @@ package dev.decant.suite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
-import dev.decant.suite.Job.Company;
 import dev.decant.suite.Verdict.Status;
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +18,9 @@ import java.util.Map;
  * parents. And Linux shares the CPU among sessions first, so a job with many busy threads cannot starve another.
  */
 final class RunningJob {
+    /** Only root may raise a session's weight. For others, all jobs weigh the same. */
+    private static final String WEIGH_AND_RUN = "echo $0 2>/dev/null >/proc/self/autogroup; exec \"$@\"";
+
     private final Job job;
     private final Resources expected;
     private final Path log;
@@ -35,10 +37,8 @@ final class RunningJob {
         this.expected = expected;
         log = logs.resolve(job.name().replace('/', '-') + ".log");
         folder = Files.createTempDirectory("decant-job-");
-        List<String> command = new ArrayList<>(List.of("setsid"));
-        if (job.company() == Company.YIELDS) {
-            command.addAll(List.of("sh", "-c", "echo 10 >/proc/self/autogroup; exec nice \"$@\"", "sh"));
-        }
+        List<String> command =
+                new ArrayList<>(List.of("setsid", "sh", "-c", WEIGH_AND_RUN, niceness(expected.cores())));
         command.addAll(job.command().apply(folder));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(root.toFile())
@@ -48,6 +48,11 @@ final class RunningJob {
         builder.environment().put("DECANT_BUILT", "1");
         builder.environment().put("TMPDIR", folder.toString());
         process = builder.start();
+    }
+
+    /** A weight in proportion to the cores, or the largest job would be the first to starve. Each step weighs 1.25. */
+    private static String niceness(double cores) {
+        return Long.toString(-Math.round(Math.log(Math.max(1, cores)) / Math.log(1.25)));
     }
 
     Job job() {
