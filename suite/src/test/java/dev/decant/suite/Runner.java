@@ -40,9 +40,11 @@ final class Runner {
     }
 
     Summary run(List<Job> jobs) throws IOException, InterruptedException {
-        // What runs alone goes first, when no other job has to be waited for.
+        // What runs alone goes first, when no other job has to be waited for. Unit tests follow, as they fail most
+        // often.
         jobs.stream()
                 .sorted(Comparator.comparing((Job job) -> job.company() != Company.ALONE)
+                        .thenComparing(job -> !job.name().startsWith("unit/"))
                         .thenComparing(job -> -cost(job).seconds()))
                 .forEach(waiting::add);
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
@@ -51,7 +53,8 @@ final class Runner {
             if (!waiting.isEmpty() && mayStart(waiting.element(), admission)) {
                 Job job = waiting.remove();
                 running.add(new RunningJob(job, cost(job).needs(), root, logs));
-                tell("started " + job.name());
+                tell("started %s, with %.0f cores idle"
+                        .formatted(job.name(), admission.free().cores()));
             }
             Thread.sleep(BETWEEN_LOOKS.toMillis());
             look();
