@@ -148,6 +148,13 @@ public final class GroupTidier {
         long run = now - last.wholeAt > settings.limits().fullRepairRest().toNanos() ? 0 : last.run;
         List<Held> held = new ArrayList<>();
         return inventory(holder, new AskInventory(run, last.vector, Optional.empty()), held)
+                .whenComplete((first, failure) -> {
+                    // In a quiet group nothing else would tell this mover of a successor, which may have copies to
+                    // purge.
+                    if (run == 0 || failure != null || !first.voice().voting()) {
+                        store.directory().doubt(holder.id().group());
+                    }
+                })
                 .thenCompose(first -> {
                     boolean isWhole = first.voice().run() != run;
                     Map<Shard, Held> due = isWhole ? new TreeMap<>() : last.pending;

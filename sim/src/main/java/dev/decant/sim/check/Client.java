@@ -207,6 +207,7 @@ public final class Client {
     /** For a write that begins now. */
     private ObjIntConsumer<Version> judgeOf(String table, History.Write write) {
         long began = world.timeline().now();
+        write.document().ifPresent(versionOrder::began);
         return (version, incarnation) -> {
             invariantChecker.history(table).acknowledged(write, incarnation, version);
             agreementClaims.acknowledged(table);

@@ -28,12 +28,17 @@ final class VersionOrder {
     private record Register(int site, String table, int incarnation, Key key) {}
 
     /** A row as a server first sent it. Its version was chosen no later. */
-    private record Sent(Row row, long nanos, long excesses) {}
+    private record Sent(Row row, long nanos, long excesses) {
+        String document() {
+            return UTF_8.decode(row.document()).toString();
+        }
+    }
 
     private final InvariantChecker checker;
     private final World world;
     private final Map<Register, Map<Version, Sent>> sent = new HashMap<>();
     private final Map<Version, Integer> origins = new HashMap<>();
+    private final Map<String, Long> beganAt = new HashMap<>();
     private final Map<String, Long> failedAt = new HashMap<>();
 
     VersionOrder(InvariantChecker checker, World world) {
@@ -42,6 +47,10 @@ final class VersionOrder {
         if (world.hasOwnStore()) {
             world.backend().onWrite(this::sent);
         }
+    }
+
+    void began(String document) {
+        beganAt.put(document, world.timeline().now());
     }
 
     void failed(String document) {
@@ -54,7 +63,7 @@ final class VersionOrder {
             if (earlier.row.version().compareTo(version) > 0
                     && settledAt(earlier) <= began
                     && earlier.excesses == checker.excessesOf(table)
-                    && haveClocksSufficed(site)) {
+                    && haveClocksSufficed(site, beganAt.getOrDefault(earlier.document(), 0L))) {
                 throw new Violation(
                         "versions",
                         "in %s, a write to %s/%s got %s, though it began %s after another was sent with %s",
@@ -69,15 +78,15 @@ final class VersionOrder {
     }
 
     private long settledAt(Sent write) {
-        String document = UTF_8.decode(write.row.document()).toString();
-        return Math.min(write.nanos + WINDOW_NANOS, failedAt.getOrDefault(document, Long.MAX_VALUE));
+
+        return Math.min(write.nanos + WINDOW_NANOS, failedAt.getOrDefault(write.document(), Long.MAX_VALUE));
     }
 
     /** With one replica in a site, its clock is the time. */
-    private boolean haveClocksSufficed(int site) {
+    private boolean haveClocksSufficed(int site, long since) {
         List<String> wrong = world.nodes().nodes().stream()
                 .filter(node -> node.site() == site
-                        && node.hasClockErred()
+                        && node.hasClockErredSince(since)
                         && !node.self().ring().equals(Backend.CATALOG))
                 .map(node -> node.self().ring())
                 .toList();

@@ -5,17 +5,21 @@ import dev.decant.sim.machine.Trace;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.host.StoreNode;
 import dev.decant.store.port.NodePorts;
+import org.jspecify.annotations.Nullable;
 
 /** One storage machine, with the real {@link StoreNode} on it. It is named like {@code east-hot1}. */
 public final class SimulatedNode {
+    private static final long RIGHT_WITHIN_NANOS = 25_000_000;
+
     private final OwnStore store;
     private final NodeRef self;
     private final int site;
     private final Drive drive;
     private Machine machine;
     private StoreNode node;
+    private @Nullable Machine stopping;
     private long skewNanos;
-    private boolean hasClockErred;
+    private long clockRightSince = -1;
     private boolean isDead;
 
     SimulatedNode(OwnStore store, NodeRef self, int site, Drive.Watcher watcher) {
@@ -56,6 +60,17 @@ public final class SimulatedNode {
         store.network().reset(self.address());
     }
 
+    public void restartGently() {
+        note("STOPS");
+        Machine run = machine;
+        stopping = run;
+        run.accept(() -> node.stop()
+                .whenComplete((stopped, failure) -> run.execute(() -> {
+                    kill();
+                    restart();
+                })));
+    }
+
     public void cutPower() {
         note("LOSES POWER");
         crash();
@@ -85,13 +100,15 @@ public final class SimulatedNode {
     /** Unlike a server's, this clock is still wrong after a restart. */
     public void skew(long nanos) {
         note("has its wall clock STEPPED by " + Trace.range(nanos));
+        clockRightSince = Math.abs(skewNanos) < RIGHT_WITHIN_NANOS
+                ? clockRightSince
+                : store.timeline().now();
         skewNanos += nanos;
-        hasClockErred = true;
         machine.clocks().stepWall(nanos);
     }
 
-    public boolean hasClockErred() {
-        return hasClockErred;
+    public boolean hasClockErredSince(long nanos) {
+        return Math.abs(skewNanos) >= RIGHT_WITHIN_NANOS || clockRightSince >= nanos;
     }
 
     /** A new machine takes the name of the dead one. */
@@ -113,6 +130,9 @@ public final class SimulatedNode {
         drive.setFull(false);
         drive.setSlow(0);
         drive.findDamage();
+        if (machine.equals(stopping)) {
+            kill();
+        }
         restart();
         machine.wake();
         machine.setLink(Machine.Link.UP);

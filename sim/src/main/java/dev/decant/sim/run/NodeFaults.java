@@ -17,7 +17,6 @@ import dev.decant.sim.nodes.Trio;
 import dev.decant.sim.nodes.WireCall;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.format.Group;
-import dev.decant.store.host.StoreNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +67,7 @@ final class NodeFaults implements StoreFaults {
                 () -> outage(List.of(anyNode()), SimulatedNode::cutPower),
                 () -> outage(anyRing(), SimulatedNode::cutPower),
                 this::cutSitesPower,
-                this::stopGently,
+                () -> anyNode().restartGently(),
                 () -> emptyDisks(List.of(anyNode())),
                 () -> putBack(List.of(anyNode())),
                 () -> emptyDisks(someOf(anyRing())),
@@ -95,18 +94,6 @@ final class NodeFaults implements StoreFaults {
     private void cutSitesPower() {
         int site = anyNode().site();
         outage(store.nodes().stream().filter(it -> it.site() == site).toList(), SimulatedNode::cutPower);
-    }
-
-    private void stopGently() {
-        SimulatedNode node = anyNode();
-        StoreNode run = node.node();
-        store.trace().note(node, () -> "STOPS");
-        node.machine()
-                .accept(() -> run.stop()
-                        .whenComplete((stopped, failure) -> store.timeline().after(0, () -> {
-                            node.kill();
-                            node.restart();
-                        })));
     }
 
     private void emptyDisks(List<SimulatedNode> nodes) {
@@ -212,7 +199,7 @@ final class NodeFaults implements StoreFaults {
         SimulatedNode node = anyNode();
         boolean isOfCatalog = node.self().ring().equals(Backend.CATALOG);
         if (!isOfCatalog
-                || store.nodesOf(Backend.CATALOG, node.site()).stream().noneMatch(SimulatedNode::hasClockErred)) {
+                || store.nodesOf(Backend.CATALOG, node.site()).stream().noneMatch(it -> it.hasClockErredSince(0))) {
             node.skew(nemesis.skew());
             nemesis.noteClock(node.machine());
         }

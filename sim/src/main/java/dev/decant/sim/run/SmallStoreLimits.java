@@ -26,7 +26,8 @@ record SmallStoreLimits(
         long logBytes,
         int pieceBytes,
         int leafRows,
-        int carriedKeys)
+        int carriedKeys,
+        Duration backstopEvery)
         implements StoreLimits {
     static OwnStore.Shape drawShape(SeededRandom random, Duration lease) {
         Map<String, Integer> rings = Map.of(
@@ -56,7 +57,8 @@ record SmallStoreLimits(
                 random.oneOf(1000L, 10_000L, real.logBytes(), real.logBytes(), real.logBytes()),
                 pages ? 150 : real.pieceBytes(),
                 random.oneOf(1, 3, real.leafRows()),
-                pages ? 2 : real.carriedKeys());
+                pages ? 2 : real.carriedKeys(),
+                random.chance(0.1) ? ofMinutes(3) : real.backstopEvery());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.decant.sim.story;
 
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.store.Call;
@@ -75,7 +76,9 @@ final class CallTraps implements FaultInjector {
             return false;
         }
         if (call.target() instanceof Storage storage) {
-            return StoryWorld.nameOf(storage).equals(what);
+            // A story means the write itself, and not the claim before it.
+            return StoryWorld.nameOf(storage).equals(what)
+                    && call.payload().stream().noneMatch(it -> it instanceof Row row && row.micros() < 0);
         }
         // Notifications lie in the facts' group, and stories tell the two apart.
         return call.target().toString().replace("facts#!", "").startsWith(what)

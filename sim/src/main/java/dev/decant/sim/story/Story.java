@@ -26,6 +26,10 @@ public final class Story {
     public static final String BROKEN = "  BROKEN ";
 
     private static final Duration START_UP = Duration.ofSeconds(2);
+
+    /** No trap can stop the pulls that have reached their senders before the story begins. */
+    private static final Duration FIRST_PULLS_END = Duration.ofSeconds(10);
+
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(20);
 
     private final long seed;
@@ -86,7 +90,7 @@ public final class Story {
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
         }
-        world.runFor(START_UP);
+        world.runFor(world.hasOwnStore() ? FIRST_PULLS_END : START_UP);
     }
 
     private void act(StoryCommand words) {
