@@ -10,6 +10,7 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableCommands;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.sim.store.CallOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +19,11 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that come when a later one has changed the table. */
@@ -112,6 +115,39 @@ class LateCommandsTest {
         ask(server -> server.moves().resume("t", id));
         world.runFor(Duration.ofMinutes(2));
         assertThat(status(id).state()).isEqualTo("promoted");
+    }
+
+    /** The deletion lands at one moment after another of its rival's way to the purge, and ranks above or below it. */
+    @ParameterizedTest
+    @MethodSource("delays")
+    void aDeletionThatIsAcknowledgedIsRetainedWheneverItLands(int millis) {
+        SimulatedProcess<ServerRole> slow = deployment.serversOf(0).get(0);
+        SimulatedProcess<ServerRole> rival = deployment.serversOf(1).get(0);
+        slow.machine().clocks().stepWall(Duration.ofSeconds(millis % 2 * 3L).toNanos());
+        world.store().setFaultInjector(call -> {
+            if (call.caller() != slow.machine() || call.steps().isEmpty()) {
+                return Optional.empty();
+            }
+            slow.machine().pause(Duration.ofHours(1).toNanos());
+            return Optional.of(CallOutcome.HELD);
+        });
+        CompletableFuture<Void> answer =
+                slow.ask(server -> server.tables().delete(TABLE, Duration.ofMinutes(3), Optional.empty(), "test"));
+        world.runUntil(() -> !slow.machine().isRunning(), Duration.ofMinutes(1));
+        rival.ask(server -> server.tables().delete(TABLE, Duration.ZERO, Optional.empty(), "test"));
+        world.runFor(Duration.ofMillis(millis));
+        slow.machine().wake();
+
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(answer).isDone();
+        List<?> retained = ask(server -> server.tables().listDeleted("t"));
+        assertThat(answer.isCompletedExceptionally() || retained.size() == 1).isTrue();
+        world.runFor(Duration.ofMinutes(4));
+        assertThat(ask(server -> server.tables().listDeleted("t")).size()).isZero();
+    }
+
+    private static IntStream delays() {
+        return IntStream.iterate(0, millis -> millis < 3_000, millis -> millis + 5 + millis / 8);
     }
 
     private TableCommands.Created repeatCreation(String key) {

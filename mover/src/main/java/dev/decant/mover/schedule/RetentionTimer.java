@@ -106,10 +106,11 @@ final class RetentionTimer {
         counts.values().forEach(count -> count.readable.interrupt());
     }
 
+    /** Not the storage of a creation that never ended, which this site may never have opened. */
     private long probe(TableFacts facts, Order deletion, Count count, long wanted) {
         List<Storage> live = facts.incarnationOf(deletion.rank())
                 .flatMap(TableIncarnation::retained)
-                .map(it -> it.orMaybeServed(it.viewIn(settings.site()).live()))
+                .map(it -> it.viewIn(settings.site()).live())
                 .orElse(List.of());
         long period = Math.max(
                 limits.firstRetentionCheckpoint().toMillis(),

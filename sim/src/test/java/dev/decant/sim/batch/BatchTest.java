@@ -46,6 +46,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -643,6 +644,46 @@ class BatchTest {
 
         assertThat(isOn("t0", "hot")).isTrue();
         assertThat(status(EAST).progress().moves().cancelled()).isEqualTo(1);
+    }
+
+    /** Operators steer the table in both sites, in cuts and between them. Only the batch's move goes to cold, and nothing rolls it back. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aCancelledBatchCountsItsMoveByWhereTheTableEnds(int seed) {
+        start(seed);
+        Random random = new Random(seed);
+        apply(EAST, ONE_HELD);
+        String id = awaitHeld("t0");
+        int cancelAt = random.nextInt(8);
+        for (int step = 0; step < 8; step++) {
+            if (step == cancelAt) {
+                ask(EAST, server -> server.batches().cancel("b"));
+            }
+            SimulatedProcess<ServerRole> any =
+                    deployment.serversOf(random.nextInt(2)).get(0);
+            MoveRequest next = new MoveRequest(
+                    Optional.empty(),
+                    Optional.of(2 << random.nextInt(3)),
+                    Order.Terms.retaining(Duration.ZERO),
+                    Optional.empty());
+            switch (random.nextInt(6)) {
+                case 0, 1 -> world.store().replication().cutOff(WEST, true, true);
+                case 2 -> world.store().heal();
+                case 3 -> any.ask(server -> server.moves().start(TableRef.named("t0"), next, "test"));
+                default -> any.ask(server -> server.moves().promote("t0", id));
+            }
+            world.runFor(Duration.ofMillis(10L << random.nextInt(11)));
+        }
+        world.store().heal();
+        await(() -> status(EAST).hasEnded());
+        Counts counts = status(EAST).progress().moves();
+        world.runFor(Duration.ofMinutes(3));
+
+        assertThat(isOn("t0", "cold") ? counts.promoted() : counts.cancelled()).isEqualTo(1);
+    }
+
+    private static IntStream seeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("seeds", 30));
     }
 
     @Test
