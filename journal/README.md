@@ -598,3 +598,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1414](1414-a-deletion-that-retained-nothing.md) A deletion that retained nothing.
 - [1400](1400-a-store-of-our-own.md) A store of our own: why Cassandra goes, and the formats.
 - [1480](1480-the-catalog-on-groups.md) The catalog on groups: erasures, and fences by lease.
+- [1430](1430-reading-the-files-that-people-have.md) Reading the files that people have.
+- [1431](1431-progress-counted-half-of-the-work.md) Progress counted half of the work.
+- [1432](1432-one-jackson-and-one-netty.md) One Jackson and one Netty, and a GET that was sent twice.

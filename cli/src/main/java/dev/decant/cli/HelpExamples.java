@@ -1,9 +1,9 @@
 package dev.decant.cli;
 
-import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 
 /** Examples are written once, under their noun. Each verb's own help repeats those that show it. */
@@ -24,8 +24,13 @@ final class HelpExamples {
         String[] own = lines.stream()
                 .filter(line -> (line + " ").contains(verb.qualifiedName() + " "))
                 .toArray(String[]::new);
-        if (own.length > 0 && verb.userObject() instanceof Method) {
+        if (own.length > 0 && !hasItsOwn(verb)) {
             verb.usageMessage().footerHeading("%nExamples:%n").footer(own);
         }
+    }
+
+    private static boolean hasItsOwn(CommandSpec verb) {
+        Command declared = verb.userObject().getClass().getAnnotation(Command.class);
+        return declared != null && declared.footer().length > 0;
     }
 }

@@ -88,6 +88,7 @@ class UsageTest {
         assertThat(Run.of("move", "start", "--help").exits(ExitCode.OK).out())
                 .contains("decant move start reviews --shards 64 --hold")
                 .doesNotContain("decant move promote");
+        assertThat(Run.of("doc", "import", "--help").exits(ExitCode.OK).out()).contains("decant doc import reviews");
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows under a header, each as an object. Every value is a string: CSV does not say whether 007 is a number. */
 final class CsvRecords implements Records {
     private static final CsvFactory PARSERS = new CsvFactory();
+    private static final CsvFactory TRIMMING = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES);
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int COLUMNS_SHOWN = 12;
 
@@ -30,6 +31,7 @@ final class CsvRecords implements Records {
     private final RawRecord header;
     private CsvSchema dialect = CsvSchema.emptySchema();
     private List<Character> separators = SEPARATORS;
+    private boolean isSpaced;
     private List<String> columns = List.of();
 
     /** The separator is the one by which the header has the key's column. */
@@ -40,6 +42,8 @@ final class CsvRecords implements Records {
         for (char separator : SEPARATORS) {
             separators = List.of(separator);
             dialect = dialect.withColumnSeparator(separator);
+            // Spaces belong to a value, unless the header shows that this file has one after each separator.
+            isSpaced = header.text().matches("[^%1$c]*+(?:[%1$c] [^%1$c]*+)++".formatted(separator));
             columns = cellsOf(header.text()).orElse(List.of()).stream()
                     .map(String::strip)
                     .toList();
@@ -113,7 +117,7 @@ final class CsvRecords implements Records {
     /** Empty if its quotes are wrong. */
     private Optional<List<String>> cellsOf(String row) throws IOException {
         List<String> cells = new ArrayList<>();
-        try (CsvParser parser = PARSERS.createParser(row)) {
+        try (CsvParser parser = (isSpaced ? TRIMMING : PARSERS).createParser(row)) {
             parser.setSchema(dialect);
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 if (token.isScalarValue()) {
@@ -141,7 +145,7 @@ final class CsvRecords implements Records {
             }
             boolean isQuote = c == '"' && (isQuoted || mayOpen);
             isQuoted ^= isQuote;
-            mayOpen = isQuote || separators.contains((char) c);
+            mayOpen = isQuote || separators.contains((char) c) || (mayOpen && isSpaced && c == ' ');
         }
         return in.at(0) == END ? null : in.take(length);
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.UUID;
 
@@ -21,6 +22,9 @@ public final class PartialFile implements AutoCloseable {
         // The rename would take the place of a link, a pipe or a device, and nothing would reach what is behind it.
         if (Files.exists(file, NOFOLLOW_LINKS) && !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
             throw new IOException(file + " is not a plain file, so it is not replaced");
+        }
+        if (Files.notExists(file.toAbsolutePath().getParent())) {
+            throw new NoSuchFileException(String.valueOf(file.getParent()));
         }
         this.file = file;
         partial = Files.createFile(file.resolveSibling(UUID.randomUUID() + ".partial"));

@@ -75,6 +75,8 @@ class DocumentSourceTest {
             strings = {
                 "id,t\na,'Café, 1'\n007,\n",
                 "\ufeff'id','t'\r\n'a','Café, 1'\r\n,\r\n\r\n'007',''",
+                "'id', 't'\na, 'Café, 1'\n007, \n",
+                "id; t\na; Café, 1\n007; \n",
                 "id;t\ra;Café, 1\r007;\r",
                 "id\tt\na\tCafé, 1\n007\t\n",
                 "\nid, t,\na,'Café, 1',\n007,,\n"
