@@ -3,7 +3,7 @@ package dev.decant.sim;
 import dev.decant.sim.campaign.Outcome;
 import dev.decant.sim.campaign.Simulator;
 import dev.decant.sim.campaign.StoreKind;
-import dev.decant.sim.check.InvariantChecker;
+import dev.decant.sim.check.RarePaths;
 import dev.decant.sim.run.Run;
 import dev.decant.sim.story.Story;
 import java.util.List;
@@ -23,6 +23,6 @@ public final class Simulation implements Simulator {
 
     @Override
     public List<String> rarePaths(StoreKind store) {
-        return InvariantChecker.rarePaths(store);
+        return RarePaths.of(store);
     }
 }

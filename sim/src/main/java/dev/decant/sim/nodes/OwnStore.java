@@ -200,12 +200,17 @@ public final class OwnStore extends Backend {
 
     /** A successor may wait for ever beside a dead neighbour, and a replica that it has replaced never votes again. */
     private String waitingFor(NodeCalls.Report report) {
-        if (report.replicas().stream().allMatch(it -> it.waitingFor().isEmpty())) {
-            return report.waitingFor();
+        if (report.replicas().stream()
+                .allMatch(it -> it.waitingFor().isEmpty())) { // A retirement may have cut the news of a group short.
+            return fenced.contains(report.node().site()) && !report.replicas().isEmpty() ? "" : report.waitingFor();
         }
+        boolean hasDead = nodesOf(
+                        report.node().ring(), sites.indexOf(report.node().site()))
+                .stream()
+                .anyMatch(SimulatedNode::isDead);
         return report.replicas().stream()
                 .filter(it ->
-                        trios.of(it.id().group(), sites.indexOf(it.id().site())).mustVote(it.id()))
+                        trios.of(it.id().group(), sites.indexOf(it.id().site())).mustVote(it.id(), hasDead))
                 .map(NodeCalls.ReplicaReport::waitingFor)
                 .filter(it -> !it.isEmpty())
                 .findFirst()

@@ -64,6 +64,10 @@ public final class StoreOperator {
                     && trio.votingSeats().count() < 2) {
                 replaceTheDead(trio);
             }
+            // A node never sets aside what may be the only copy.
+            trio.members().stream()
+                    .filter(it -> trio.seats() == 1 && it.folder().isDamaged && it.folder().opening == null)
+                    .forEach(it -> it.folder().clear());
         }
         for (int site = 0; site < store.sites().size(); site++) {
             for (Storage storage : live.apply(site)) {
@@ -120,7 +124,7 @@ public final class StoreOperator {
         boolean isLost = IntStream.range(0, store.sites().size())
                 .filter(other -> other == site || !(store.isFenced(site) || store.isFenced(other)))
                 .mapToObj(other -> store.trios().of(shard.group(), other))
-                .allMatch(trio -> trio.members().stream().noneMatch(it -> it.serves(shard)));
+                .allMatch(trio -> trio.members().stream().noneMatch(it -> it.serves(shard) && !trio.isSuperseded(it)));
         Trio here = store.trios().of(shard.group(), site);
         if (isLost && here.wasBroken()) {
             for (Member member : here.members()) {

@@ -4,6 +4,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class Trio {
     private final List<Witness> witnesses = new ArrayList<>();
     private boolean isBroken;
     private boolean wasBroken;
+    private boolean hasVoted;
 
     Trio(long group, int site) {
         this.group = group;
@@ -120,8 +122,11 @@ public final class Trio {
         return least;
     }
 
-    /** Once faults have ended. */
-    boolean mustVote(ReplicaId replica) {
+    /** Once faults have ended. A group that a dead node never opened belongs to no placement. */
+    boolean mustVote(ReplicaId replica, boolean ringHasDead) {
+        if (ringHasDead && members.stream().filter(it -> it.id().rank() == 0).count() < Group.FULL_SEATS && !hasVoted) {
+            return false;
+        }
         boolean isLast = members.stream()
                 .noneMatch(it -> it.id().seat() == replica.seat() && it.id().rank() > replica.rank());
         boolean isBesideTheDead = members.stream().anyMatch(it -> it.node().isDead() && !isSuperseded(it));
@@ -165,6 +170,7 @@ public final class Trio {
     void joined(Member member) {
         member.hasLostData = false;
         member.isAdmitted = true;
+        hasVoted = true;
         isBroken &= members.stream().anyMatch(it -> it.hasLostData && !isSuperseded(it));
     }
 

@@ -180,17 +180,22 @@ public final class Trios implements Drive.Watcher {
     public void lost(Folder folder) {
         Member member = requireNonNull(members.get(folder));
         member.voter = null;
+        boolean wasWithin = !of(member).isBroken();
         of(member).lost(member);
+        if (wasWithin && of(member).isBroken()) {
+            store.trace()
+                    .note(
+                            member.id().site(),
+                            () -> "is BEYOND THE LIMIT in "
+                                    + WireCall.briefGroup(member.id().group()));
+        }
         excuse();
     }
 
     private void excuse() {
         for (Trio trio : all()) {
             if (trio.isBroken()) {
-                store.trace()
-                        .note(
-                                store.sites().get(trio.site()),
-                                () -> "is BEYOND THE LIMIT in " + WireCall.briefGroup(trio.group()));
+
                 listeners.forEach(it -> it.isBeyondTheLimit(trio));
             }
         }

@@ -144,6 +144,9 @@ public final class StoreNode implements Network.Service {
             if (ports.loop().nanos() - lastHurried > store.limits().retryAfter().toNanos()) {
                 lastHurried = ports.loop().nanos();
                 learning.hurry();
+                // Whoever made the group may have died before listing it for this node, whose neighbours then wait for
+                // it.
+                Async.bestEffort(store.directory().readGroup(id.group()).thenAccept(this::host));
             }
             throw new Unavailable("it has not heard that it holds group " + Group.nameOf(id.group()));
         }

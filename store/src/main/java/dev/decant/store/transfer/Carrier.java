@@ -126,7 +126,12 @@ final class Carrier {
                     .thenCompose(handed -> {
                         Lineage keeperHad = had.raise(keeper.storage(), handover.keeperHad());
                         if (shard.state().isSealed()) {
-                            return requireStillKept(keeper, keeperHad);
+                            // Not the marks: a keeper that was filled again has a lineage of its own lost logs.
+                            return requireStillKept(
+                                    keeper,
+                                    quorum.stream()
+                                            .map(it -> it.body().vector())
+                                            .reduce(handover.keeperHad(), LogVector::raise));
                         }
                         share(new Receipt(from, keeper, carried, keeperHad));
                         return Async.done();
@@ -141,9 +146,9 @@ final class Carrier {
     }
 
     /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */
-    private CompletableFuture<Void> requireStillKept(Shard keeper, Lineage keeperHad) {
+    private CompletableFuture<Void> requireStillKept(Shard keeper, LogVector keeperHad) {
         return bench.marks()
-                .covering(keeper, keeperHad.of(keeper.storage()), bench.limits().callTimeout())
+                .covering(keeper, keeperHad, bench.limits().callTimeout())
                 .thenAccept(quorum -> {});
     }
 

@@ -133,7 +133,9 @@ final class PieceReceiver {
                     if (!Safeguard.VERIFY_FILL.holds()) {
                         return count(verify, soFar);
                     }
-                    return soFar.hasMissedLoad(verify.range(), differing)
+                    // A filled shard takes no load, so it is mended however much it lacks.
+                    return run.shard(shard).state() != ShardState.FILLED
+                                    && soFar.hasMissedLoad(verify.range(), differing)
                             ? Async.done()
                             : mend(verify, differing, wanted).thenCompose(mended -> count(verify, soFar));
                 })
