@@ -694,6 +694,21 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/tables/{table}/reopen:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      tags: [Repairs]
+      operationId: reopenTable
+      summary: Serve lost shards again
+      description: On Decant's own store, a shard that every site has lost is refused. This serves it again, without its documents. It needs every site, and changes no other shard.
+      x-role: operator
+      responses:
+        "200":
+          description: The share of the table that was reopened.
+          content: {application/json: {schema: {type: object, required: [fraction], properties: {fraction: {type: number}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/tokens:
     get:
       tags: [Access]

@@ -25,6 +25,8 @@ public final class Repairs {
 
     private record Repair(String id, State state) {}
 
+    private record Reopened(double fraction) {}
+
     Repairs(Transport transport) {
         this.transport = transport;
     }
@@ -42,5 +44,12 @@ public final class Repairs {
 
     public Call<State> state(String id) {
         return transport.call(Request.get("repairs", id), Repair.class).map(Repair::state);
+    }
+
+    /** Serves again those of the table's shards that every site has lost, without their documents. Gives their share of the table. */
+    public Call<Double> reopen(String table) {
+        return transport
+                .call(Request.post("tables", table, "reopen"), Reopened.class)
+                .map(Reopened::fraction);
     }
 }

@@ -83,7 +83,7 @@ final class ApiServer implements ProcessRole {
                         role.plans(),
                         wanted ->
                                 components.store().prepare(wanted, role.sites().remaining())),
-                new RepairRoutes(role.repairs()),
+                new RepairRoutes(role.repairs(), role::reopen),
                 new TokenRoutes(components.authorizer().tokens()),
                 new AuditRoutes(components.authorizer().audit()),
                 new StatusRoutes(

@@ -4,6 +4,7 @@ import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Repairs.State;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,6 +19,15 @@ public final class RepairVerbs {
         @Override
         public String toString() {
             return "repair " + id + ": " + state;
+        }
+    }
+
+    private record Reopened(String table, double fraction) {
+        @Override
+        public String toString() {
+            return fraction == 0
+                    ? "No shard of " + table + " is lost for good."
+                    : String.format(Locale.ROOT, "Reopened %.1f%% of %s.", 100 * fraction, table);
         }
     }
 
@@ -56,5 +66,15 @@ public final class RepairVerbs {
             throw ExitCode.FAILED.because("repair " + id + " failed. The movers' logs say why");
         }
         session.show(new Repair(id, state), Repair::toString);
+    }
+
+    @Command(description = "Serve the shards that every site has lost again, without their documents.")
+    void reopen(
+            @Parameters(paramLabel = "TABLE", description = "The table.") String table,
+            @Mixin ChangeSession.Destructive change) {
+        if (change.proceedsTo("give up the documents of " + table + " that no site has any more")) {
+            change.show(
+                    new Reopened(table, change.client().repairs().reopen(table).execute()), Reopened::toString);
+        }
     }
 }

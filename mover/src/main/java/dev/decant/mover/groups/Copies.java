@@ -37,7 +37,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 .thenCompose(recorded -> forEachShard(storage, shard -> open(owner.table(), shard)));
     }
 
-    CompletableFuture<?> open(String table, Shard shard) {
+    private CompletableFuture<?> open(String table, Shard shard) {
         return replicas.store()
                 .quorums()
                 .askAll(shard.group(), replicas.site(), TransferCalls.OPEN, new TransferCalls.Open(shard, table));
@@ -165,10 +165,13 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
         if (keeper.id().equals(shard.storage())) {
             throw new IllegalStateException("storage " + keeper + " cannot hand over to itself");
         }
-        return IntStream.rangeClosed(
-                        keeper.runOf(shard.range().from()),
-                        keeper.runOf(shard.range().to() - 1))
-                .mapToObj(run -> Shard.of(keeper, keeper.rangeOfRun(run).from()))
+        return shardsWithin(keeper, shard.range());
+    }
+
+    /** Those that share hashes with the range. */
+    static List<Shard> shardsWithin(Storage storage, HashRange range) {
+        return IntStream.rangeClosed(storage.runOf(range.from()), storage.runOf(range.to() - 1))
+                .mapToObj(run -> Shard.of(storage, storage.rangeOfRun(run).from()))
                 .toList();
     }
 

@@ -18,11 +18,9 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.store.call.Answer;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
-import dev.decant.store.transfer.MarkReader.Mark;
 import dev.decant.store.transfer.TransferCalls;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +49,7 @@ public final class LostShards {
     private final PeriodicTask audits;
     private final Set<Long> suspects = new TreeSet<>();
     private final Set<String> opening = new HashSet<>();
+    private final Set<Shard> reported = new HashSet<>();
 
     /** The tables of which an audit has left something undone, and the groups that it was about. */
     private final Map<String, Set<Long>> unfinished = new TreeMap<>();
@@ -159,8 +158,9 @@ public final class LostShards {
             String table, TableIncarnation incarnation, Storage storage, BooleanSupplier wanted) {
         return Copies.forEachShard(
                 storage,
-                shard -> holderIn(settings.site(), shard).thenCompose(here -> {
+                shard -> replicas.holderIn(settings.site(), shard).thenCompose(here -> {
                     if (here.isPresent()) {
+                        reported.remove(shard);
                         return Async.done();
                     }
                     if (isUnopened(incarnation, storage)) {
@@ -174,23 +174,6 @@ public final class LostShards {
                 }));
     }
 
-    /** Empty only if a quorum there says that it never had the shard. */
-    private CompletableFuture<Optional<Holder>> holderIn(String site, Shard shard) {
-        return replicas.marks()
-                .ofUnsealed(site, shard)
-                .thenCompose(quorum -> filledAmong(quorum).isPresent()
-                        ? CompletableFuture.completedFuture(quorum)
-                        : replicas.answering(site, shard))
-                .thenApply(LostShards::filledAmong);
-    }
-
-    private static Optional<Holder> filledAmong(List<Answer<Mark>> answers) {
-        return answers.stream()
-                .filter(it -> it.body().isFilled())
-                .map(Answer::from)
-                .findFirst();
-    }
-
     /** Of the first site that says it has the shard. Empty only if all say that they lack it. */
     private CompletableFuture<Optional<Holder>> farHolder(Shard shard) {
         if (!Safeguard.FAR_FILL.holds()) {
@@ -201,7 +184,8 @@ public final class LostShards {
                         settings.sites().stream()
                                 .filter(it -> !it.equals(settings.site()))
                                 .toList(),
-                        site -> holderIn(site, shard).thenApply(holder -> holder.isPresent() && found.complete(holder)))
+                        site -> replicas.holderIn(site, shard)
+                                .thenApply(holder -> holder.isPresent() && found.complete(holder)))
                 .whenComplete((all, failure) -> {
                     if (failure == null) {
                         found.complete(Optional.empty());
@@ -241,8 +225,11 @@ public final class LostShards {
                 .toList();
         return Async.map(others, other -> isWhole(other, shard.range())).thenCompose(whole -> {
             if (!whole.contains(true)) {
-                ports.events().record(Event.SHARD_LOST, table, describe(storage, shard));
-                throw new Unavailable("a disk that has " + describe(storage, shard) + ", as no site has it any more");
+                if (reported.add(shard)) {
+                    ports.events().record(Event.SHARD_LOST, table, describe(storage, shard));
+                }
+                throw new Unavailable("a disk that has " + describe(storage, shard)
+                        + ", which no site has any more, or else `decant repair reopen " + table + "`");
             }
             return copies.fillAgain(
                     table, incarnation.top().order().moveId(), others.get(whole.indexOf(true)), storage, shard, wanted);
@@ -250,9 +237,7 @@ public final class LostShards {
     }
 
     private CompletableFuture<Boolean> isWhole(Storage storage, HashRange range) {
-        return Copies.forEachShard(
-                        storage,
-                        shard -> shard.range().within(range).isEmpty() ? Async.done() : copies.requireFilled(shard))
+        return Async.forEach(Copies.shardsWithin(storage, range), Copies.SHARDS_AT_ONCE, copies::requireFilled)
                 .handle((filled, failure) -> failure == null);
     }
 

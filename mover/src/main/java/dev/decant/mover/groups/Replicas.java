@@ -140,4 +140,20 @@ public final class Replicas {
         silentAt.values().removeIf(then -> now - then > remembered);
         failedAt.values().removeIf(then -> now - then > remembered);
     }
+
+    /** Empty only if a quorum there says that it never had the shard. */
+    CompletableFuture<Optional<Holder>> holderIn(String site, Shard shard) {
+        return marks.ofUnsealed(site, shard)
+                .thenCompose(quorum -> filledAmong(quorum).isPresent()
+                        ? CompletableFuture.completedFuture(quorum)
+                        : answering(site, shard))
+                .thenApply(Replicas::filledAmong);
+    }
+
+    private static Optional<Holder> filledAmong(List<Answer<Mark>> answers) {
+        return answers.stream()
+                .filter(it -> it.body().isFilled())
+                .map(Answer::from)
+                .findFirst();
+    }
 }

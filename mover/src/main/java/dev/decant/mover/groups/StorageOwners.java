@@ -19,13 +19,17 @@ public record StorageOwners(Ports ports) {
     private static final String KEY = "-";
 
     record Owner(String table, int incarnation) {
+        byte[] toBytes() {
+            return RecordCodec.out().text(table).number(incarnation).seal();
+        }
+
         static Owner of(MoveTask task) {
             return new Owner(task.table(), task.incarnation().number());
         }
     }
 
     CompletableFuture<Void> record(Storage storage, Owner owner) {
-        return write(ownerOf(storage.id()), RecordCodec.out().text(owner.table).number(owner.incarnation));
+        return write(ownerOf(storage.id()), owner.toBytes());
     }
 
     CompletableFuture<Optional<Owner>> of(String storage) {
@@ -35,15 +39,15 @@ public record StorageOwners(Ports ports) {
     }
 
     CompletableFuture<Void> recordEnd(Owner owner) {
-        return write(endOf(owner), RecordCodec.out());
+        return write(endOf(owner), owner.toBytes());
     }
 
     CompletableFuture<Boolean> hasEnded(Owner owner) {
         return MetadataReads.line(ports, endOf(owner), KEY).thenApply(Optional::isPresent);
     }
 
-    private CompletableFuture<Void> write(MetadataPartition partition, RecordCodec.Out value) {
-        return ports.metadata().write(partition, List.of(new MetadataRow(KEY, 1, value.seal())));
+    private CompletableFuture<Void> write(MetadataPartition partition, byte[] value) {
+        return ports.metadata().write(partition, List.of(new MetadataRow(KEY, 1, value)));
     }
 
     private static MetadataPartition ownerOf(String storage) {

@@ -8,6 +8,8 @@ import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.Replicas;
+import dev.decant.mover.groups.ShardReopener;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.repair.RepairRequests;
 import dev.decant.mover.repair.RepairWatermark;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** One run of an API server. It keeps no state but a cache of the catalog, held under a lease. */
 public final class ServerRole {
@@ -50,6 +53,7 @@ public final class ServerRole {
     private final List<PeriodicTask> routines = new ArrayList<>();
 
     private final PlacementRegistry placements;
+    private final Function<String, CompletableFuture<Double>> reopener;
     private final PlanCommands plans;
     private final BatchCommands batches;
 
@@ -89,10 +93,13 @@ public final class ServerRole {
         placements = settings.placements();
         routines.add(placements.routine());
         if (client.isPresent()) {
+            reopener = new ShardReopener(new Replicas(client.get()), settings, catalogAccess.catalog())::reopen;
             repairs = new RepairRequests(
                     ports, settings, catalogAccess.catalog(), new AgreementBoard(ports, settings, client.get()));
             routines.addAll(List.of(usage.routine(), cache.routine()));
         } else {
+            // Cassandra refuses no shard.
+            reopener = table -> tables.describe(table).thenApply(exists -> 0.0);
             SiteClock clock = new SiteClock(ports, settings);
             repairs = new RepairRequests(ports, settings, catalogAccess.catalog(), clock);
             routines.addAll(List.of(
@@ -165,5 +172,10 @@ public final class ServerRole {
 
     public RepairRequests repairs() {
         return repairs;
+    }
+
+    /** See {@link ShardReopener#reopen}. */
+    public CompletableFuture<Double> reopen(String table) {
+        return reopener.apply(table);
     }
 }

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Repairs on demand. */
-public record RepairRoutes(RepairRequests repairs) implements RouteGroup {
+public record RepairRoutes(RepairRequests repairs, Function<String, CompletableFuture<Double>> reopener)
+        implements RouteGroup {
     private static final int BODY_BYTES = 256 << 10;
 
     record Wanted(List<String> tables) {}
@@ -26,6 +28,13 @@ public record RepairRoutes(RepairRequests repairs) implements RouteGroup {
                 .withBodyUpTo(BODY_BYTES, "body-too-large")
                 .actingOnEveryRepeat()
                 .checkingPrefixItself();
+        routes.post(
+                        "/v1/tables/{table}/reopen",
+                        Role.OPERATOR,
+                        call -> reopener.apply(call.table())
+                                .thenApply(share -> Reply.json(200, Map.of("fraction", share))))
+                .withoutBody()
+                .actingOnEveryRepeat();
         routes.get("/v1/repairs/{id}", Role.READER, this::status).checkingPrefixItself();
     }
 

@@ -47,6 +47,7 @@ final class Requests {
             "hold-site",
             "status",
             "repair",
+            "reopen",
             "export",
             "add",
             "tables",
@@ -87,6 +88,7 @@ final class Requests {
                                 : stage.client().exportAll(server, tableIn(words)))
                         .thenApply(Requests::listing);
             case "repair" -> stage.client().repair(server).thenApply(done -> "done");
+            case "reopen" -> server.ask(role -> role.reopen(StoryWorld.TABLE)).thenApply(String::valueOf);
             case "status" -> status(server, words.word(1)).thenApply(Requests::describe);
             default -> server.ask(role -> operate(words, role));
         };

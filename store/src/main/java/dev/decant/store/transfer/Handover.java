@@ -5,7 +5,6 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.ReplicaCalls;
@@ -92,17 +91,8 @@ final class Handover {
         HashRange[] rest = {range};
         return Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
             HashRange from = rest[0];
-            return paced(() -> {
-                        List<Row> rows = new ArrayList<>();
-                        return new RowPage(
-                                rows,
-                                Pages.scan(
-                                        snapshot,
-                                        carry.from(),
-                                        from,
-                                        bench.limits().pageBytes(),
-                                        rows::add));
-                    })
+            return paced(() -> Pages.page(
+                            snapshot, carry.from(), from, bench.limits().pageBytes()))
                     .thenCompose(page -> {
                         if (from.equals(range) && !page.rows().isEmpty()) {
                             bench.ports()

@@ -5,6 +5,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.row.RowPage;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.TransferCalls.Leaf;
@@ -54,6 +55,11 @@ final class Pages {
             end = scan(snapshot, shard, ranges.get(i), left[0], visitor.andThen(row -> left[0] -= weightOf(row)));
         }
         return end;
+    }
+
+    static RowPage page(ReplicaSnapshot snapshot, Shard shard, HashRange range, long bytes) {
+        List<Row> rows = new ArrayList<>();
+        return new RowPage(rows, scan(snapshot, shard, range, bytes, rows::add));
     }
 
     static Row requireIntact(Shard shard, Row row) {

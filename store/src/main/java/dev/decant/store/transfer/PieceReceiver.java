@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -199,6 +200,28 @@ final class PieceReceiver {
                     requireRoom(rows.stream().mapToLong(Pages::weightOf).sum());
                     return write(shard, rows).thenApply(written -> mending.end());
                 });
+    }
+
+    /** A late load may have left unlogged rows, for which no lineage would account. So it logs them first. */
+    CompletableFuture<Outcome> reopen(TransferCalls.Open open) {
+        HashRange[] rest = {open.shard().range()};
+        return Async.repeatWhile(
+                        () -> !rest[0].isEmpty() && run.shard(open.shard()).state() == ShardState.UNFILLED, () -> {
+                            HashRange range = rest[0];
+                            return bench.read(
+                                            Optional.empty(),
+                                            snapshot -> Pages.page(
+                                                    snapshot,
+                                                    open.shard(),
+                                                    range,
+                                                    bench.limits().pageBytes()))
+                                    .thenCompose(page -> {
+                                        rest[0] = range.startingAt(page.end());
+                                        return write(open.shard(), page.rows());
+                                    });
+                        })
+                .thenCompose(logged -> run.markFilled(open.shard(), open.table(), Lineage.NONE))
+                .thenApply(filled -> Outcome.DONE);
     }
 
     private CompletableFuture<Void> write(Shard shard, List<Row> rows) {

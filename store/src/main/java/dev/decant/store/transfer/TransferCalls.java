@@ -69,6 +69,9 @@ public final class TransferCalls {
     public static final Call<ReplicaCalls.Write, Heads> KEEP =
             new Call<>(67, "keep", Callee.VOTER, Lane.STREAM, ReplicaCalls.Write.class, Heads.class);
 
+    /** Serves a shard that has been lost, with whatever rows the replica has of it. */
+    public static final Call<Open, Outcome> REOPEN = errand(68, "reopen", Lane.STREAM, Open.class);
+
     private TransferCalls() {}
 
     private static <Q extends Record> Call<Q, Outcome> errand(int code, String name, Lane lane, Class<Q> request) {

@@ -79,6 +79,7 @@ public final class Transfers implements ShardCopier {
         desk.on(TransferCalls.SEND, sender::send);
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
         desk.on(TransferCalls.VERIFY, receiver::verify);
+        desk.on(TransferCalls.REOPEN, (open, wanted) -> receiver.reopen(open));
         desk.on(TransferCalls.CARRY, carrier::carry);
         desk.on(
                 TransferCalls.PURGE,

@@ -1,0 +1,68 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.TransferCalls;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** An operator's word that a table's lost shards are to be served again, without the documents that no disk has. */
+public record ShardReopener(Replicas replicas, Settings settings, Catalog catalog) {
+    /** Needs every site. It leaves alone what movers can restore, and gives the share of the table that it has opened. */
+    public CompletableFuture<Double> reopen(String table) {
+        double[] share = {0};
+        return catalog.load(table)
+                .thenCompose(facts -> {
+                    if (LostShards.readable(facts).isEmpty()) {
+                        throw RequestRefused.noTable(table);
+                    }
+                    TableIncarnation incarnation = LostShards.readable(facts).get(0);
+                    // Movers then fill any other live storage from this one.
+                    return Async.forEach(
+                            incarnation
+                                    .lastSwitchIn(settings.site())
+                                    .map(Shard::allOf)
+                                    .orElse(List.of()),
+                            Copies.SHARDS_AT_ONCE,
+                            shard -> isLost(incarnation, shard)
+                                    .thenCompose(isLost -> isLost
+                                            ? reopen(table, shard)
+                                                    .thenRun(() -> share[0] +=
+                                                            shard.range().fraction())
+                                            : Async.done()));
+                })
+                .thenApply(reopened -> share[0]);
+    }
+
+    /** Whether no site has all of these hashes in any one copy of the table. */
+    private CompletableFuture<Boolean> isLost(TableIncarnation incarnation, Shard lost) {
+        List<Storage> copies = incarnation.storages(settings.sites()).stream()
+                .filter(it -> incarnation.orders().stream()
+                        .noneMatch(order ->
+                                order.reached(Step.PURGED) && order.order().retires(it)))
+                .toList();
+        return Async.map(
+                        copies,
+                        copy -> Async.map(
+                                settings.sites(),
+                                site -> Async.map(
+                                                Copies.shardsWithin(copy, lost.range()),
+                                                shard -> replicas.holderIn(site, shard))
+                                        .thenApply(holders -> holders.stream().allMatch(Optional::isPresent))))
+                .thenApply(whole -> whole.stream().noneMatch(sites -> sites.contains(true)));
+    }
+
+    private CompletableFuture<?> reopen(String table, Shard shard) {
+        TransferCalls.Open open = new TransferCalls.Open(shard, table);
+        return replicas.answering(settings.site(), shard)
+                .thenCompose(answers -> Async.map(
+                        answers, it -> replicas.errands().run(it.from(), TransferCalls.REOPEN, open, () -> true)));
+    }
+}
