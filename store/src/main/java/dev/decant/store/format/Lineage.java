@@ -1,39 +1,75 @@
 package dev.decant.store.format;
 
+import dev.decant.protocol.row.HashRange;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
  * For each of some storages, "I have every row that was logged there, up to here". It speaks only of the hashes of the
- * shard that has it. Log ids are random, and so differ among groups too: one vector can therefore speak of a storage that
- * lay in several groups.
+ * shard that has it. A shard that was filled from several may have got further in some of its hashes than in others, so all that
+ * is done with lineages is done hash by hash.
  *
  * <p>A shard's lineage is what fills have brought it. Its <em>mark</em> is that, raised by its replica's whole vector under
  * the shard's own storage.
  *
- * @param parts in the order of their storages' ids, none with an empty vector
+ * @param parts in the order of their storages' ids and then of their hashes, as few as can be, and none with an empty vector
  */
 public record Lineage(@Tag(1) List<Part> parts) {
     public static final Lineage NONE = new Lineage(List.of());
 
-    public record Part(@Tag(1) String storage, @Tag(2) LogVector vector) {}
+    /** @param only the hashes that it speaks of, unless that is all */
+    public record Part(
+            @Tag(1) String storage,
+            @Tag(2) LogVector vector,
+            @Tag(3) Optional<HashRange> only) {
+        static Part of(String storage, LogVector vector, HashRange range) {
+            return new Part(storage, vector, Optional.of(range).filter(it -> !it.equals(HashRange.ALL)));
+        }
+
+        HashRange range() {
+            return only.orElse(HashRange.ALL);
+        }
+    }
 
     public LogVector of(String storage) {
+        return of(storage, HashRange.ALL);
+    }
+
+    /** What holds for every hash of a range that is not empty. */
+    public LogVector of(String storage, HashRange range) {
+        LogVector least = LogVector.EMPTY;
+        long next = range.from();
         for (Part part : parts) {
-            if (part.storage.equals(storage)) {
-                return part.vector;
+            if (next < range.to() && part.range().contains(next) && part.storage.equals(storage)) {
+                least = next == range.from() ? part.vector : least.lower(part.vector);
+                next = part.range().to();
             }
         }
-        return LogVector.EMPTY;
+        return next < range.to() ? LogVector.EMPTY : least;
     }
 
     public boolean covers(Lineage other) {
-        return other.parts.stream().allMatch(part -> of(part.storage).covers(part.vector));
+        return other.parts.stream()
+                .allMatch(part -> of(part.storage, part.range()).covers(part.vector));
+    }
+
+    /** Says nothing of other hashes. */
+    public Lineage within(HashRange range) {
+        return new Lineage(parts.stream()
+                .map(part -> Part.of(part.storage, part.vector, part.range().within(range)))
+                .filter(part -> !part.range().isEmpty())
+                .toList());
     }
 
     public Lineage raise(String storage, LogVector vector) {
-        return raise(new Lineage(List.of(new Part(storage, vector))));
+        return raise(new Lineage(List.of(Part.of(storage, vector, HashRange.ALL))));
     }
 
     public Lineage raise(Lineage other) {
@@ -45,12 +81,26 @@ public record Lineage(@Tag(1) List<Part> parts) {
     }
 
     private Lineage combine(Lineage other, BinaryOperator<LogVector> choose) {
-        return new Lineage(Stream.concat(parts.stream(), other.parts.stream())
-                .map(Part::storage)
-                .distinct()
-                .sorted()
-                .map(storage -> new Part(storage, choose.apply(of(storage), other.of(storage))))
-                .filter(part -> !part.vector.isEmpty())
-                .toList());
+        Map<String, Set<Long>> bounds = new TreeMap<>();
+        Stream.concat(parts.stream(), other.parts.stream())
+                .forEach(part -> bounds.computeIfAbsent(part.storage, first -> new TreeSet<>())
+                        .addAll(List.of(part.range().from(), part.range().to())));
+        List<Part> combined = new ArrayList<>();
+        bounds.forEach((storage, hashes) -> {
+            List<Long> cuts = List.copyOf(hashes);
+            LogVector before = LogVector.EMPTY;
+            for (int i = 1; i < cuts.size(); i++) {
+                HashRange range = new HashRange(cuts.get(i - 1), cuts.get(i));
+                LogVector vector = choose.apply(of(storage, range), other.of(storage, range));
+                if (!vector.isEmpty()) {
+                    HashRange start = vector.equals(before)
+                            ? combined.remove(combined.size() - 1).range()
+                            : range;
+                    combined.add(Part.of(storage, vector, start.endingAt(range.to())));
+                }
+                before = vector;
+            }
+        });
+        return new Lineage(List.copyOf(combined));
     }
 }

@@ -1,6 +1,7 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.format.Lineage;
@@ -113,8 +114,9 @@ final class Carrier {
         Lineage kept = least.covers(receipt.keeperHad()) || !Safeguard.RECEIPT_CHECKED.holds()
                 ? least.raise(receipt.carried())
                 : least;
-        LogVector since = kept.of(from.storage());
-        if (isAccountedFor(run.shard(from), kept) && since.covers(run.lastLogged(from))) {
+        HashRange shared = from.range().within(keeper.range());
+        LogVector since = kept.of(from.storage(), shared);
+        if (isAccountedFor(run.shard(from), shared, kept) && since.covers(run.lastLogged(from))) {
             return CompletableFuture.completedFuture(Outcome.DONE);
         }
         Lineage had = quorum.stream().map(it -> it.body().whole()).reduce(Lineage.NONE, Lineage::raise);
@@ -122,7 +124,7 @@ final class Carrier {
             ShardRecord shard = snapshot.shard(from);
             Lineage carried = shard.mark(snapshot.vector());
             Handover handover = new Handover(bench, snapshot, carry, keeper, wanted);
-            return (isAccountedFor(shard, kept) ? handover.loggedBeyond(since) : handover.whatIsLacking())
+            return (isAccountedFor(shard, shared, kept) ? handover.loggedBeyond(since) : handover.whatIsLacking())
                     .thenCompose(handed -> {
                         Lineage keeperHad = had.raise(keeper.storage(), handover.keeperHad());
                         if (shard.state().isSealed()) {
@@ -141,8 +143,9 @@ final class Carrier {
     }
 
     /** Whether the keeper has the shard's unlogged rows. A fill that was cut short has left no lineage, and no table's name. */
-    private static boolean isAccountedFor(ShardRecord shard, Lineage kept) {
-        return (!shard.table().isEmpty() && kept.covers(shard.lineage())) || !Safeguard.CARRY_CHECKS_FILLS.holds();
+    private static boolean isAccountedFor(ShardRecord shard, HashRange range, Lineage kept) {
+        return (!shard.table().isEmpty() && kept.covers(shard.lineage().within(range)))
+                || !Safeguard.CARRY_CHECKS_FILLS.holds();
     }
 
     /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */

@@ -38,49 +38,6 @@ final class PieceReceiver {
     /** A load leaves a twentieth of the disk, but no more than this, to clients' writes and to compaction. */
     private static final long MOST_RESERVED = 10L << 30;
 
-    /** What has been verified of a shard since its last load. */
-    private static final class Verified {
-        final CompletableFuture<Void> loads;
-        final List<HashRange> loaded;
-        List<HashRange> ranges = List.of();
-        Lineage least = Lineage.NONE;
-
-        Verified(CompletableFuture<Void> loads, List<HashRange> loaded) {
-            this.loads = loads;
-            this.loaded = loaded;
-        }
-
-        static Verified nothing() {
-            return new Verified(Async.done(), List.of());
-        }
-
-        Verified afterLoad(HashRange range, CompletableFuture<Void> stored) {
-            return new Verified(Async.bestEffort(CompletableFuture.allOf(loads, stored)), with(loaded, range));
-        }
-
-        /** Mending all of it would log it, and so send it between the sites. It is loaded again instead, or copied from a neighbour. */
-        boolean hasMissedLoad(HashRange range, List<HashRange> differing) {
-            return !isWithin(range, loaded)
-                    && 2 * differing.stream().mapToDouble(HashRange::fraction).sum() > range.fraction();
-        }
-
-        static boolean isWithin(HashRange range, List<HashRange> union) {
-            return range.withinAny(union).equals(List.of(range));
-        }
-
-        static List<HashRange> with(List<HashRange> union, HashRange range) {
-            return HashRange.union(
-                    Stream.concat(union.stream(), Stream.of(range)).toList());
-        }
-
-        void add(HashRange range, Lineage lineage) {
-            if (!isWithin(range, ranges)) {
-                least = ranges.isEmpty() ? lineage : least.lower(lineage);
-                ranges = with(ranges, range);
-            }
-        }
-    }
-
     private final Workbench bench;
     private final LocalReplica run;
     private final Map<Shard, Verified> verified = new HashMap<>();
@@ -109,7 +66,7 @@ final class PieceReceiver {
                 CompletableFuture.allOf(storeUnlogged(load), write(load.shard(), load.logged()));
         verified.put(
                 load.shard(),
-                verified.getOrDefault(load.shard(), Verified.nothing()).afterLoad(load.range(), stored));
+                verified.getOrDefault(load.shard(), new Verified()).afterLoad(load.range(), stored));
         return stored.thenApply(done -> Outcome.DONE);
     }
 
@@ -126,8 +83,8 @@ final class PieceReceiver {
                 && !verify.source().shard().equals(shard)) {
             return CompletableFuture.completedFuture(Outcome.DONE);
         }
-        Verified soFar = verified.computeIfAbsent(shard, first -> Verified.nothing());
-        return soFar.loads
+        Verified soFar = verified.computeIfAbsent(shard, first -> new Verified());
+        return soFar.loadsEnded()
                 .thenCompose(loaded -> bench.read(
                         verify.pace(), snapshot -> Pages.differing(snapshot, shard, verify.range(), verify.leaves())))
                 .thenCompose(differing -> {
@@ -145,9 +102,10 @@ final class PieceReceiver {
 
     private CompletableFuture<Void> count(Verify verify, Verified soFar) {
         Shard shard = verify.shard();
-        soFar.add(verify.range(), verify.lineage());
-        return soFar.ranges.equals(List.of(shard.range())) && verified.remove(shard, soFar)
-                ? run.markFilled(shard, verify.source().table(), soFar.least)
+        soFar.add(verify.range(), verify.source().shard(), verify.lineage());
+        Optional<Lineage> whole = soFar.lineageOf(shard);
+        return whole.isPresent() && verified.remove(shard, soFar)
+                ? run.markFilled(shard, verify.source().table(), whole.get())
                 : Async.done();
     }
 
