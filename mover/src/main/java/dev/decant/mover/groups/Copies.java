@@ -31,16 +31,22 @@ import java.util.stream.IntStream;
 public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes) {
     static final int SHARDS_AT_ONCE = 16;
 
-    /** Fills the storage with nothing. All that it gets from then on is logged, so it needs no lineage. */
     CompletableFuture<Void> open(Owner owner, Storage storage) {
-        return owners.record(storage, owner)
-                .thenCompose(recorded -> forEachShard(storage, shard -> open(owner.table(), shard)));
+        return open(replicas, owners, owner, storage);
     }
 
-    private CompletableFuture<?> open(String table, Shard shard) {
-        return replicas.store()
-                .quorums()
-                .askAll(shard.group(), replicas.site(), TransferCalls.OPEN, new TransferCalls.Open(shard, table));
+    /** Fills the storage with nothing. All that it gets from then on is logged, so it needs no lineage. */
+    static CompletableFuture<Void> open(Replicas replicas, StorageOwners owners, Owner owner, Storage storage) {
+        return owners.record(storage, owner)
+                .thenCompose(recorded -> forEachShard(
+                        storage,
+                        shard -> replicas.store()
+                                .quorums()
+                                .askAll(
+                                        shard.group(),
+                                        replicas.site(),
+                                        TransferCalls.OPEN,
+                                        new TransferCalls.Open(shard, owner.table()))));
     }
 
     /** Done when a quorum serves every shard of the target. Gives what the load went through. */

@@ -5,9 +5,6 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
-import dev.decant.protocol.catalog.Order;
-import dev.decant.protocol.catalog.OrderState;
-import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Event;
@@ -39,7 +36,6 @@ import java.util.stream.Stream;
  */
 public final class LostShards {
     private static final int TABLES_AT_ONCE = 8;
-    private static final int TRIES_TO_OPEN = 16;
 
     private final Ports ports;
     private final Settings settings;
@@ -48,7 +44,7 @@ public final class LostShards {
     private final Replicas replicas;
     private final PeriodicTask audits;
     private final Set<Long> suspects = new TreeSet<>();
-    private final Set<String> opening = new HashSet<>();
+
     private final Set<Shard> reported = new HashSet<>();
 
     /** The tables of which an audit has left something undone, and the groups that it was about. */
@@ -70,43 +66,6 @@ public final class LostShards {
     /** So many of the group's replicas have started anew that this site may have lost shards of it. */
     void suspect(long group) {
         suspects.add(group);
-    }
-
-    /** A creation that lost a race has a live target, though no mover drives it. */
-    public void openRivals(TableFacts facts) {
-        for (TableIncarnation incarnation : readable(facts)) {
-            for (OrderState rival : incarnation.orders()) {
-                Optional<Storage> target = rival.order()
-                        .target()
-                        .filter(it -> !facts.isDriven(rival.rank()) && isUnopened(incarnation, it));
-                if (target.isPresent()
-                        && live(incarnation).contains(target.get())
-                        && opening.add(target.get().id())) {
-                    open(new Owner(facts.table(), incarnation.number()), target.get(), TRIES_TO_OPEN)
-                            .whenComplete((opened, failure) ->
-                                    opening.remove(target.get().id()));
-                }
-            }
-        }
-    }
-
-    private CompletableFuture<Void> open(Owner owner, Storage storage, int tries) {
-        return copies.open(owner, storage)
-                .exceptionallyCompose(failure -> tries == 1 || !audits.isStarted()
-                        ? Async.done()
-                        : Async.sleep(ports.loop(), settings.limits().lately())
-                                .thenCompose(slept -> open(owner, storage, tries - 1)));
-    }
-
-    /** Whether it is a creation's target that this site has not confirmed, so that no write can rest on it alone. */
-    private boolean isUnopened(TableIncarnation incarnation, Storage storage) {
-        return incarnation.orders().stream()
-                        .anyMatch(it -> it.order().kind() == Order.Kind.CREATION
-                                && it.order().targets(storage)
-                                && it.confirmation(Step.MIRRORING, settings.site())
-                                        .isEmpty())
-                && incarnation.orders().stream()
-                        .noneMatch(it -> it.order().targets(storage) && it.reached(Step.COPIED));
     }
 
     /** A replica that has lost a shard cannot say which, so the catalog is asked what the group should have. */
@@ -163,7 +122,7 @@ public final class LostShards {
                         reported.remove(shard);
                         return Async.done();
                     }
-                    if (isUnopened(incarnation, storage)) {
+                    if (RivalCreations.isUnopened(incarnation, storage, settings.site())) {
                         return copies.open(new Owner(table, incarnation.number()), storage);
                     }
                     return farHolder(shard)

@@ -9,6 +9,7 @@ import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.Replicas;
+import dev.decant.mover.groups.RivalCreations;
 import dev.decant.mover.groups.ShardReopener;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.repair.RepairRequests;
@@ -75,7 +76,12 @@ public final class ServerRole {
         BatchingDelay batchingDelay = new BatchingDelay(limits::serversBatchDelay);
         CatalogAccess catalogAccess = CatalogAccess.open(BatchingMetadataStore.over(ports, batchingDelay), limits, run);
         // A catalog of its own, so that a client's request never queues behind an operator's listing.
-        cache = new ViewCache(ports, settings.site(), new Catalog(ports, limits), limits);
+        Catalog views = new Catalog(ports, limits);
+        cache = new ViewCache(ports, settings.site(), views, limits);
+        client.map(it -> new RivalCreations(ports, settings, new Replicas(it))).ifPresent(rivals -> {
+            views.onLoad(rivals::notice);
+            catalogAccess.catalog().onLoad(rivals::notice);
+        });
         // The fact might be a promotion, so the view from before it must not be served.
         catalogAccess.catalog().onUnreadable(cache::markStale);
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());

@@ -12,6 +12,7 @@ import dev.decant.mover.groups.GroupSteps;
 import dev.decant.mover.groups.GroupTidier;
 import dev.decant.mover.groups.LostShards;
 import dev.decant.mover.groups.Replicas;
+import dev.decant.mover.groups.RivalCreations;
 import dev.decant.mover.groups.StorageOwners;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.mover.pacing.BackgroundControl;
@@ -23,7 +24,6 @@ import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.move.RingSteps;
 import dev.decant.protocol.move.StepWork;
-import dev.decant.protocol.move.ViewChangeAnnouncer;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.PeriodicTask;
@@ -41,8 +41,7 @@ record StoreWork(StepWork steps, PassRunner passes, Repairs repairs, List<Period
             Catalog batchedCatalog,
             MoverMembership membership,
             BackgroundControl background,
-            Pacer moves,
-            ViewChangeAnnouncer announcer) {
+            Pacer moves) {
         Pacer pacer(WorkPriority priority) {
             return new Pacer(ports, settings.limits(), background, priority);
         }
@@ -85,7 +84,7 @@ record StoreWork(StepWork steps, PassRunner passes, Repairs repairs, List<Period
                 new FillChunks(replicas, settings)::of);
         Copies copies = new Copies(replicas, new StorageOwners(ports), passes);
         LostShards lost = new LostShards(ports, settings, parts.catalog(), copies);
-        parts.announcer.onView(lost::openRivals);
+        parts.batchedCatalog.onLoad(new RivalCreations(ports, settings, replicas)::notice);
         return new StoreWork(
                 new GroupSteps(
                         ports, settings, copies, barriers, lost, parts.moves, parts.pacer(WorkPriority.HANDOVER)),

@@ -25,6 +25,8 @@ public final class Catalog {
 
     private Consumer<String> onUnreadable = table -> {};
 
+    private Consumer<TableFacts> onLoad = facts -> {};
+
     public Catalog(Ports ports, ProtocolLimits limits) {
         this(ports, limits, limits::catalogCalls);
     }
@@ -39,6 +41,11 @@ public final class Catalog {
     /** The listener hears of each table that a load fails for because of a fact, and not for want of an answer. */
     public void onUnreadable(Consumer<String> listener) {
         onUnreadable = listener;
+    }
+
+    /** The listener sees the facts of each load, before its caller does. */
+    public void onLoad(Consumer<TableFacts> listener) {
+        onLoad = listener;
     }
 
     public static MetadataPartition partitionOf(String table) {
@@ -105,7 +112,9 @@ public final class Catalog {
                             unreadable);
                 }
             }
-            return TableFacts.of(table, facts);
+            TableFacts loaded = TableFacts.of(table, facts);
+            onLoad.accept(loaded);
+            return loaded;
         });
     }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Announces any change in a table's view, not only the steps of the order that is being driven. Otherwise a promotion
@@ -23,27 +22,20 @@ public final class ViewChangeAnnouncer {
     /** A digest of the view last announced, for each table that this mover has looked at. */
     private final Map<String, Integer> announced = new HashMap<>();
 
-    private Consumer<TableFacts> listener = facts -> {};
-
     public ViewChangeAnnouncer(InvalidationHandshake handshake, EventListener events) {
         this.handshake = handshake;
         this.events = events;
     }
 
-    /** The listener sees all facts whose view servers may be about to use, announced or not. */
-    public void onView(Consumer<TableFacts> newListener) {
-        listener = newListener;
-    }
-
     CompletableFuture<Void> announceAndWait(TableFacts facts) {
-        listener.accept(facts);
+
         announced.put(facts.table(), digest(facts));
         return handshake.announceAndWait(facts.table());
     }
 
     /** A mover that has just started knows that a finished order's view has been announced, and nothing else. */
     public void notice(TableFacts facts, boolean finished) {
-        listener.accept(facts);
+
         int digest = digest(facts);
         Integer before = facts.incarnations().isEmpty() ? null : announced.put(facts.table(), digest);
         if ((before == null ? !finished : before != digest) && Safeguard.ANNOUNCE_ANY_CHANGE.holds()) {
