@@ -15,7 +15,6 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.replica.PeerCalls.Audited;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -71,12 +70,7 @@ final class Backstop {
             long steps = Math.max(LEAST_STEPS, pages + core.state().shardCount());
             core.after(
                     core.limits().backstopEvery().dividedBy(steps),
-                    () -> Async.call(this::step).whenComplete((done, failure) -> {
-                        if (failure != null) {
-                            core.reportIfBug(failure);
-                        }
-                        core.after(Duration.ZERO, this::start);
-                    }));
+                    () -> core.bestEffort(Async.call(this::step)).thenRun(this::start));
         }
     }
 

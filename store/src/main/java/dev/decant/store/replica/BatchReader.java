@@ -50,11 +50,15 @@ final class BatchReader {
             }
         }
         LogVector reached = snapshot.trimmed();
+        LogVector unread = LogVector.EMPTY;
         for (long log : snapshot.heldLogs()) {
             if (!isCut) {
                 position = since.at(log);
                 snapshot.chunks(log, position, this::take);
                 reached = reached.raise(LogVector.of(log, position));
+            }
+            if (isCut) {
+                unread = unread.raise(LogVector.of(log, snapshot.vector().at(log)));
             }
         }
         List<Changes> changes = new ArrayList<>();
@@ -69,7 +73,8 @@ final class BatchReader {
                 isCut ? Optional.of(reached) : Optional.empty(),
                 changes,
                 List.copyOf(seals),
-                trimmed);
+                trimmed,
+                isCut ? reached.raise(unread) : LogVector.EMPTY);
     }
 
     private boolean take(long last, LogChunk chunk) {

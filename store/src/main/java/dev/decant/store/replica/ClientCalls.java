@@ -20,8 +20,10 @@ import java.util.concurrent.CompletableFuture;
 /** Answers {@link ReplicaCalls}. */
 final class ClientCalls {
     private final Core core;
+    private final MissedFills fills;
 
-    ClientCalls(Core core) {
+    ClientCalls(Core core, MissedFills fills) {
+        this.fills = fills;
         this.core = core;
     }
 
@@ -41,7 +43,10 @@ final class ClientCalls {
                 core.state().vector(), shards.stream().map(core.state()::shard).toList());
     }
 
-    private static void requireFilled(ShardRecord record) {
+    private void requireFilled(ShardRecord record) {
+        if (record.state() == ShardState.UNFILLED) {
+            fills.demand(record.shard());
+        }
         if (record.state() != ShardState.FILLED) {
             throw new Unavailable("storage " + record.shard().storage() + " is not here: its shard is "
                     + (record.state().isSealed() ? "sealed" : "not filled"));

@@ -102,6 +102,16 @@ record Core(
         context.ports().events().record(event, "", detail.isEmpty() ? self().toString() : self() + ": " + detail);
     }
 
+    /** For work that will be tried again anyway. */
+    CompletableFuture<Void> bestEffort(CompletableFuture<?> work) {
+        return work.handle((result, failure) -> {
+            if (failure != null) {
+                reportIfBug(failure);
+            }
+            return null;
+        });
+    }
+
     void reportIfBug(Throwable failure) {
         PeriodicTask.reportIfBug(context.ports().events(), "", failure);
     }

@@ -6,11 +6,15 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.ReplicaId;
 import dev.decant.store.replica.PeerCalls.Batch;
 import dev.decant.store.replica.PeerCalls.Changes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,10 +23,14 @@ import java.util.concurrent.CompletableFuture;
  * shard's seal</em>. So whoever has read one replica's logs to their end may adopt that replica's whole vector.
  */
 final class Follower {
+    /** A vector that one run of a sender had when its logs ended there. */
+    private record Goal(long run, LogVector ends, LogVector vector) {}
+
     private final Core core;
     private final Links links;
     private final Coverage coverage;
     private final Comparisons comparisons;
+    private final Map<ReplicaId, Goal> goals = new TreeMap<>();
 
     Follower(Core core, Links links, Coverage coverage) {
         this.core = core;
@@ -69,14 +77,14 @@ final class Follower {
                     List<Changes> rows = new ArrayList<>(sifted.unlogged());
                     batch.changes().stream().filter(it -> !it.rows().isEmpty()).forEach(rows::add);
                     if (sifted.lacking().isEmpty() && (rows.isEmpty() || previous.isDone())) {
-                        return previous.thenCompose(done -> adopt(intake, batch, rows, grace));
+                        return previous.thenCompose(done -> adopt(sender, batch, rows, grace));
                     }
                     CompletableFuture<Void> waited = isHurried(grace) ? Async.done() : Async.sleep(core.loop(), grace);
                     return intake.store(rows, List.of())
                             .thenCompose(stored -> sifted.lacking().isEmpty() ? Async.done() : waited)
                             .thenCompose(done -> intake.obtain(sifted.lacking()))
                             .thenCompose(obtained -> previous)
-                            .thenCompose(done -> adopt(intake, batch, List.of(), Duration.ZERO));
+                            .thenCompose(done -> adopt(sender, batch, List.of(), Duration.ZERO));
                 });
     }
 
@@ -84,14 +92,14 @@ final class Follower {
         return grace.isZero() || coverage.isAwaited();
     }
 
-    private CompletableFuture<Void> adopt(Intake intake, Batch batch, List<Changes> rows, Duration grace) {
+    private CompletableFuture<Void> adopt(Answer<?> sender, Batch batch, List<Changes> rows, Duration grace) {
         boolean mayWait = rows.isEmpty()
                 && batch.seals().isEmpty()
                 && batch.cutAt().isEmpty()
                 && !isHurried(grace)
                 && core.state().group() != Group.CATALOG;
-        return intake.store(
-                mayWait ? WriteQueue.Kind.PASSENGER : WriteQueue.Kind.STREAM, rows, batch.seals(), commit -> {
+        return new Intake(core, links, sender)
+                .store(mayWait ? WriteQueue.Kind.PASSENGER : WriteQueue.Kind.STREAM, rows, batch.seals(), commit -> {
                     if (!commit.covers(batch.since())) {
                         throw new Unavailable("a batch of a stream is missing");
                     }
@@ -99,6 +107,22 @@ final class Follower {
                         throw new Unavailable("a log does not reach back far enough");
                     }
                     commit.adopt(batch.reaches());
+                    adoptGoal(commit, sender, batch);
                 });
+    }
+
+    /** A follower that stays behind never reads the logs to their end, but does get to where they once ended. */
+    private void adoptGoal(Commit commit, Answer<?> sender, Batch batch) {
+        long run = sender.voice().run();
+        Goal goal = goals.remove(sender.from().id());
+        boolean isReached = goal != null && commit.covers(goal.ends);
+        if (goal != null && isReached) {
+            commit.adopt(goal.vector);
+        }
+        if (batch.cutAt().isPresent()) {
+            goals.put(
+                    sender.from().id(),
+                    goal == null || isReached || goal.run != run ? new Goal(run, batch.ends(), batch.vector()) : goal);
+        }
     }
 }

@@ -45,7 +45,9 @@ final class LogTrimmer {
     }
 
     void start() {
-        core.after(lifetime().dividedBy(ROUNDS_IN_A_LIFETIME), () -> ended(Async.call(this::dropExpired), this::start));
+        core.after(
+                lifetime().dividedBy(ROUNDS_IN_A_LIFETIME),
+                () -> core.bestEffort(Async.call(this::dropExpired)).thenRun(this::start));
     }
 
     void logHasGrown() {
@@ -54,17 +56,8 @@ final class LogTrimmer {
                 core.limits().logBytes(), space.usedBytes() / SHARE_OF_DISK + space.freeBytes() / SHARE_OF_DISK);
         if (!isCutting && core.state().logBytes() > cap) {
             isCutting = true;
-            ended(drop(old -> true, cap - cap / 16), () -> isCutting = false);
+            core.bestEffort(drop(old -> true, cap - cap / 16)).thenRun(() -> isCutting = false);
         }
-    }
-
-    private void ended(CompletableFuture<Void> round, Runnable then) {
-        round.whenComplete((done, failure) -> {
-            if (failure != null) {
-                core.reportIfBug(failure);
-            }
-            then.run();
-        });
     }
 
     private CompletableFuture<Void> dropExpired() {

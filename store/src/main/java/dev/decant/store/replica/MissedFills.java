@@ -2,7 +2,9 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
@@ -19,10 +21,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Copies from a neighbour what fills have brought there and not here. No log tells of those rows. */
 final class MissedFills {
     private record Copy(Shard shard, boolean isUrgent) {}
+
+    private static final int MOST_DEMANDED = 1024;
 
     private final Core core;
     private final Links links;
@@ -36,6 +41,10 @@ final class MissedFills {
     private final Set<ReplicaId> watched = new TreeSet<>();
     private final Set<Copy> copying = new HashSet<>();
     private final Loader loader;
+    /** Shards that are not filled here, and that clients have asked for since the last look. */
+    private final Set<Shard> demanded = new HashSet<>();
+
+    private boolean isLooking;
 
     /** @param isUrgent whether a neighbour is silent, so that a shard which is not filled here has no quorum */
     MissedFills(Core core, Links links, Loader loader, LocalReplica local, BooleanSupplier isUrgent) {
@@ -52,20 +61,64 @@ final class MissedFills {
                 .thenCompose(lacking -> copy(neighbour.from(), lacking, true).thenApply(done -> !lacking.isEmpty()));
     }
 
+    /** For a replica that votes without a join. A neighbour that is silent, or fails, is left for later. */
+    CompletableFuture<Void> copyFromAllWhoAnswer() {
+        return withEachNeighbour(this::copyAll);
+    }
+
+    /** The storage is live, so its fill is over, and its shard has no replica to spare. */
+    void demand(Shard shard) {
+        if (demanded.size() < MOST_DEMANDED && !copying.contains(new Copy(shard, true))) {
+            demanded.add(shard);
+        }
+        lookForDemanded();
+    }
+
+    private void lookForDemanded() {
+        if (isLooking || demanded.isEmpty()) {
+            return;
+        }
+        isLooking = true;
+        Set<Shard> shards = new HashSet<>(demanded);
+        demanded.clear();
+        withEachNeighbour(neighbour -> lacking(neighbour)
+                        .thenAccept(lacking -> beginCopy(
+                                neighbour.from(),
+                                lacking.stream()
+                                        .filter(it -> shards.contains(it.shard()))
+                                        .toList(),
+                                true)))
+                .thenRun(() -> core.after(core.limits().retryAfter(), () -> {
+                    isLooking = false;
+                    lookForDemanded();
+                }));
+    }
+
+    /** One at a time, or each would send the same shard, and in the order in which they answer. */
+    private CompletableFuture<Void> withEachNeighbour(Function<Answer<?>, CompletableFuture<?>> work) {
+        ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
+        List<Holder> neighbours = core.context().neighbours();
+        return Async.forEach(
+                neighbours,
+                neighbours.size(),
+                neighbour -> core.bestEffort(core.peers()
+                        .call(
+                                neighbour,
+                                PeerCalls.PING,
+                                Call.NOTHING,
+                                core.limits().probeEvery())
+                        .thenCompose(answer -> turns.pass(() -> work.apply(answer)))));
+    }
+
     void heard(Answer<?> neighbour, long digest) {
         ReplicaId id = neighbour.from().id();
         digests.put(id, digest);
         if (differs(id) && watched.add(id)) {
             // Half of the grace passes before the question, since most differences are gone by then.
             Duration half = core.limits().fillGrace().dividedBy(2);
-            Async.sleep(core.loop(), half)
-                    .thenCompose(slept -> differs(id) ? mend(neighbour, half) : Async.done())
-                    .whenComplete((done, failure) -> {
-                        watched.remove(id);
-                        if (failure != null) {
-                            core.reportIfBug(failure);
-                        }
-                    });
+            core.bestEffort(Async.sleep(core.loop(), half)
+                            .thenCompose(slept -> differs(id) ? mend(neighbour, half) : Async.done()))
+                    .thenRun(() -> watched.remove(id));
         }
     }
 
@@ -82,25 +135,19 @@ final class MissedFills {
                 settled.put(from.id(), digest);
                 return Async.done();
             }
-            return Async.sleep(core.loop(), wait).thenRun(() -> beginCopy(from, lacking));
+            return Async.sleep(core.loop(), wait).thenRun(() -> beginCopy(from, lacking, isUrgent.getAsBoolean()));
         });
     }
 
     /** A paced copy may wait for a hold to end, so nothing waits for it, and an urgent one may pass it. */
-    private void beginCopy(Holder from, List<ShardRecord> lacking) {
-        boolean urgent = isUrgent.getAsBoolean();
+    private void beginCopy(Holder from, List<ShardRecord> lacking, boolean urgent) {
         List<ShardRecord> due = lacking.stream()
-                .filter(it -> lacks(it)
-                        && !loader.hasLoadedWithin(it.shard(), core.limits().fillGrace()))
+                .filter(it -> lacks(it) && !isBeingFilled(it.shard()))
                 .filter(it ->
                         !copying.contains(new Copy(it.shard(), true)) && copying.add(new Copy(it.shard(), urgent)))
                 .toList();
-        copy(from, due, urgent).whenComplete((done, failure) -> {
-            due.forEach(it -> copying.remove(new Copy(it.shard(), urgent)));
-            if (failure != null) {
-                core.reportIfBug(failure);
-            }
-        });
+        core.bestEffort(copy(from, due, urgent))
+                .thenRun(() -> due.forEach(it -> copying.remove(new Copy(it.shard(), urgent))));
     }
 
     private CompletableFuture<Void> copy(Holder from, List<ShardRecord> records, boolean urgent) {
@@ -130,6 +177,11 @@ final class MissedFills {
                             ? CompletableFuture.completedFuture(found)
                             : addLacking(neighbour, page.next(), found);
                 });
+    }
+
+    private boolean isBeingFilled(Shard shard) {
+        return !copying.contains(new Copy(shard, false))
+                && loader.hasLoadedWithin(shard, core.limits().fillGrace());
     }
 
     private boolean lacks(ShardRecord theirs) {

@@ -87,6 +87,7 @@ final class PeerCalls {
      *
      * @param vector the sender's
      * @param cutAt how far the batch goes, if it is not to the end of the sender's logs
+     * @param ends of those logs, if the batch is cut. Whoever covers them has all that the sender's vector stands for
      */
     record Batch(
             @Tag(1) LogVector since,
@@ -94,7 +95,12 @@ final class PeerCalls {
             @Tag(3) Optional<LogVector> cutAt,
             @Tag(4) List<Changes> changes,
             @Tag(5) List<Shard> seals,
-            @Tag(6) List<Trimmed> trimmed) {
+            @Tag(6) List<Trimmed> trimmed,
+            @Tag(7) LogVector ends) {
+        static Batch ofVector(LogVector since, LogVector vector) {
+            return new Batch(since, vector, Optional.empty(), List.of(), List.of(), List.of(), LogVector.EMPTY);
+        }
+
         LogVector reaches() {
             return cutAt.orElse(vector);
         }

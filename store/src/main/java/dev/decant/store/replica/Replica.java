@@ -54,7 +54,7 @@ public final class Replica {
         return Optional.ofNullable(opening == null ? null : opening.shown);
     }
 
-    /** Empty while it votes. Otherwise why it does not, in words for an operator. */
+    /** Empty while it votes, once it has the shards that it missed. Otherwise what it lacks, in words for an operator. */
     public String waitingFor() {
         if (opening == null || opening.isEnding) {
             return trouble;

@@ -102,9 +102,11 @@ final class ReplicaState {
         return trimmed;
     }
 
-    /** The logs of which this disk has entries: its present one, and those of its earlier terms. */
+    /** The logs of which this disk has entries: those of its earlier terms, and last the one that still grows. */
     List<Long> heldLogs() {
-        return List.copyOf(logBytes.keySet());
+        List<Long> logs = new ArrayList<>(logBytes.keySet());
+        logs.sort(Comparator.comparing(log -> log == terms.log()));
+        return logs;
     }
 
     long logBytes(long log) {

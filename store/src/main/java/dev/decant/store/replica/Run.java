@@ -33,6 +33,7 @@ final class Run implements LocalReplica {
     private final LogTrimmer trimmer;
     private final Backstop backstop;
     private final Vote vote;
+    private boolean mayLackFills;
 
     Run(Core core) {
         this.core = core;
@@ -50,7 +51,7 @@ final class Run implements LocalReplica {
         backstop = new Backstop(core, links, coverage);
         vote = new Vote(core, () -> new Join(core, links, follower, fills, this::voice));
 
-        new ClientCalls(core).serve(handlers, coverage);
+        new ClientCalls(core, fills).serve(handlers, coverage);
         new PeerAnswers(core).serve(handlers);
         new CloneSource(core).serve(handlers);
         backstop.serve(handlers);
@@ -71,6 +72,10 @@ final class Run implements LocalReplica {
     void start() {
         trimmer.start();
         backstop.start();
+        if (vote.isVoting()) {
+            mayLackFills = true;
+            fills.copyFromAllWhoAnswer().thenRun(() -> mayLackFills = false);
+        }
         // Streams beside the first attempt would only fetch the same rows twice more.
         vote.joinIfNeeded().thenRun(() -> core.after(Duration.ZERO, this::watchRoster));
     }
@@ -93,8 +98,11 @@ final class Run implements LocalReplica {
         sender.close();
     }
 
+    /** A rolling restart that went on while this replica lacked a shard would leave that without a quorum. */
     String waitingFor() {
-        return vote.waitingFor();
+        return mayLackFills && vote.isVoting()
+                ? "catching up: it votes, and is copying the shards that it missed"
+                : vote.waitingFor();
     }
 
     private void heardNeighbour(Answer<PeerCalls.Pulled> answer) {

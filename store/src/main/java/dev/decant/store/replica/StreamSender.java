@@ -75,14 +75,10 @@ final class StreamSender {
         if (since.covers(state.trimmed())
                 && state.heldLogs().stream().allMatch(log -> since.at(log) >= vector.at(log))) {
             // A follower that lacks nothing is told nothing, so that a stream at rest costs a few bytes.
-            boolean isNews = !since.covers(vector);
-            return CompletableFuture.completedFuture(new Batch(
-                    isNews ? since : LogVector.EMPTY,
-                    isNews ? vector : LogVector.EMPTY,
-                    Optional.empty(),
-                    List.of(),
-                    List.of(),
-                    List.of()));
+            return CompletableFuture.completedFuture(
+                    since.covers(vector)
+                            ? Batch.ofVector(LogVector.EMPTY, LogVector.EMPTY)
+                            : Batch.ofVector(since, vector));
         }
         Optional<Origin> withRows =
                 bare ? Optional.empty() : Optional.of(core.isFar(site) ? Origin.ORIGINAL : Origin.AFAR);

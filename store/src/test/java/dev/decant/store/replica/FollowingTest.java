@@ -6,11 +6,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -22,6 +24,7 @@ import dev.decant.store.replica.TestGroup.Node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -219,6 +222,42 @@ class FollowingTest {
         group.loop.pass(ofSeconds(30));
         assertThat(group.events).contains(Event.CORRUPT_ROW);
         assertThat(group.node(3).has(SHARD, rotten)).isFalse();
+    }
+
+    @Test
+    void aFollowerThatNeverCatchesUpStillComesToCoverThirdLogs() {
+        group = new TestGroup(1, 2, 3, new TinyLimits(1 << 20));
+        group.lag = ofMillis(200);
+        group.node(1).kill();
+        group.isCut = true;
+        writeOnlyTo(2);
+        group.loop.await(group.node(0).run().follow(group.node(2).self));
+        group.node(2).kill();
+        group.loop.await(group.node(0).run().write(SHARD, group.rows("first", 10, 300), true));
+        group.isCut = false;
+        CompletableFuture<Void> followed = group.node(3).run().follow(group.node(0).self);
+        for (int second = 0; second < 10; second++) {
+            group.loop.await(group.node(0).run().write(SHARD, group.rows("k" + second, 60, 300), true));
+            group.loop.pass(SOON);
+        }
+        assertThat(followed).isCompleted();
+        assertThat(group.node(3).run().vector().covers(group.node(0).run().vector()))
+                .isFalse();
+    }
+
+    @Test
+    void aMissedShardIsCopiedAtOnceForAClientAndBeforeARestartEnds() {
+        group.node(2).kill();
+        Shard shard = TestGroup.shard(2);
+        group.loop.await(group.node(0).run().markFilled(shard, "t", Lineage.NONE));
+        ReplicaCalls.Read read = new ReplicaCalls.Read(shard, List.of(Key.of("k")), false);
+        assertThatThrownBy(() -> group.node(1).ask(ReplicaCalls.READ, read)).hasMessageContaining("not here");
+        group.loop.pass(ofMillis(20));
+        assertThat(group.node(1).ask(ReplicaCalls.READ, read).rows()).isEmpty();
+
+        group.node(2).start();
+        group.awaitVotes(SOON);
+        assertThat(group.node(2).run().shard(shard).state()).isEqualTo(ShardState.FILLED);
     }
 
     @Test
