@@ -1,5 +1,5 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 2 --shared-ring --delay 10ms --node-heap 384 --frugal
-// P4. In a cut the west promotes a batch's move and orders a next one. The east then cancels the batch, and counts the move as cancelled.
+// P4. In a cut the west promotes a batch's move and orders a next one. The east then cancels the batch.
 // The cancel ranks below the next move, so it is never done. The control has no next move.
 'use strict';
 const {east, west, table, call, until, say, sleep, spawnSync, dir, nameOf, decant, fresh, must, promise, probe} = require('../lib');
@@ -21,7 +21,7 @@ probe('batch-counts-a-cancel-that-is-never-done', async () => {
       if (it.kind === 'next') must((it.next = await call(west, 'POST', `${it.path}/moves`, {shards: 4, hold: true})).status === 202, 'no next move');
       await sleep(1);
       await call(east, 'POST', `/v1/batches/${it.batch}/cancel`);
-      await until(60, 'not cancelled', async () => (await batch(it)).state === 'cancelled');
+      await until(60, 'no cancel was ordered', async () => (await shown(it)).move.kind === 'cancel');
     }));
   } finally { decant('cluster', 'heal'); }
   for (const it of all) {
@@ -30,5 +30,5 @@ probe('batch-counts-a-cancel-that-is-never-done', async () => {
     say(it.kind, `batch cancel --wait: exit ${it.exit = status}`, JSON.stringify(it.counts = (await batch(it)).moves), `primary: ${it.on}`);
   }
   must(all[0].on.join() === 'hot,hot', 'the control failed');
-  promise(!(all[1].exit === 0 && all[1].counts.cancelled && all[1].on.includes('cold')), "counted as cancelled, and --wait exited 0, but the batch's destination is the primary");
+  for (const it of all) promise(it.exit === 0 && it.on.every(on => on === (it.counts.cancelled ? 'hot' : 'cold')), `${it.kind}: --wait failed, or the count is not where the table is`);
 });
