@@ -14,6 +14,7 @@ import dev.decant.sim.campaign.Summary;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -23,14 +24,14 @@ class SeedsTest {
 
     @Test
     void everyPromiseHoldsInAFewRuns() throws Exception {
-        assertThat(run(new Seeds(1, 40)).failures()).isEmpty();
+        assertThat(run(StoreKind.CASSANDRA, new Seeds(1, 40)).failures()).isEmpty();
     }
 
     /** The same seeds on every machine, so that what passes on one passes on all. */
     @Test
     @Tag("slow")
     void everyPromiseHoldsAndEveryRarePathIsTaken() throws Exception {
-        Summary summary = run(new Seeds(1, 400));
+        Summary summary = run(StoreKind.CASSANDRA, new Seeds(1, 400));
         assertThat(summary.failures())
                 .as("replay with ./decant lab sim --seeds SEED --trace")
                 .isEmpty();
@@ -42,6 +43,10 @@ class SeedsTest {
     @Test
     @Tag("slow")
     void anotherJvmPlaysTheSameRuns() throws Exception {
+        assertAnotherJvmAgrees(StoreKind.CASSANDRA, new Seeds(1, 30));
+    }
+
+    static void assertAnotherJvmAgrees(StoreKind store, Seeds seeds) throws Exception {
         Process other = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+UnlockExperimentalVMOptions",
@@ -50,12 +55,13 @@ class SeedsTest {
                         "-cp",
                         System.getProperty("java.class.path"),
                         SimCommand.class.getName(),
-                        "--seeds=1..30",
+                        "--store=" + store.name().toLowerCase(Locale.ROOT),
+                        "--seeds=" + seeds,
                         "--threads=1",
                         "--json")
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        String fingerprint = run(new Seeds(1, 30)).fingerprint();
+        String fingerprint = run(store, seeds).fingerprint();
         assertThat(new String(other.getInputStream().readAllBytes(), UTF_8)).contains(fingerprint);
         assertThat(other.waitFor()).isZero();
     }
@@ -75,14 +81,14 @@ class SeedsTest {
         int exit = new CommandLine(new SimCommand())
                 .setOut(new PrintWriter(new StringWriter()))
                 .setErr(new PrintWriter(errors))
-                .execute("--seeds", "1..1000", "--threads", "2", "--without", "handshake");
+                .execute("--store=cassandra", "--seeds", "1..1000", "--threads", "2", "--without", "handshake");
         assertThat(exit).isOne();
         assertThat(errors.toString())
                 .containsPattern("(?m)^ +[0-9.]+ +\\w+-[sm]\\d ")
                 .containsPattern("replay: ./decant lab sim --seeds \\d+ --without handshake --trace");
     }
 
-    private static Summary run(Seeds seeds) throws Exception {
-        return new Campaign(SafeguardRemover.all(), StoreKind.CASSANDRA, seeds, 1).run(CORES, progress -> {});
+    static Summary run(StoreKind store, Seeds seeds) throws Exception {
+        return new Campaign(SafeguardRemover.all(), store, seeds, 1).run(CORES, progress -> {});
     }
 }

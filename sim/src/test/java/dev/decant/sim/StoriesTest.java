@@ -313,7 +313,7 @@ class StoriesTest {
         return found;
     }
 
-    private static List<Path> stories() throws IOException {
+    static List<Path> stories() throws IOException {
         try (Stream<Path> files = Files.list(STORIES)) {
             return files.sorted().toList();
         }

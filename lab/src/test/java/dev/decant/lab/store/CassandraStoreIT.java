@@ -176,7 +176,7 @@ class CassandraStoreIT {
     }
 
     @Nested
-    class Rows extends RowsContract {
+    class Rows extends CassandraRowsContract {
         Rows() {
             super(store);
         }

@@ -9,7 +9,6 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
-import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.util.List;
@@ -23,25 +22,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What {@link dev.decant.protocol.port.RowStore} promises, of any store. */
 abstract class RowsContract {
-    private final Subject subject;
-    private final Storage storage = storage("hot", 4);
+    final Subject subject;
+    final Storage storage;
 
     RowsContract(Subject subject) {
         this.subject = subject;
-    }
-
-    @Test
-    void aLookUpGivesJustTheRowsOfItsHashesInKeyOrder() {
-        Storage single = storage("hot", 1);
-        List<Row> all = Samples.sorted(
-                List.of(Samples.row("a", 1, 1), Samples.row("b", 1, 1), Row.deletion(Key.of("c"), new Version(1, 1))));
-        subject.call(0, ports -> ports.rows().write(single, all));
-        ShardId shard = new ShardId("hot", single.id(), 0);
-        long last = all.get(2).key().hash();
-        List<Long> hashes = List.of(last, 7L, all.get(0).key().hash(), last);
-
-        assertThat(subject.<List<Row>>call(0, ports -> ports.rows().lookUp(shard, hashes)))
-                .containsExactly(all.get(0), all.get(2));
+        storage = subject.storage("hot", 4);
     }
 
     @Test
@@ -53,17 +39,16 @@ abstract class RowsContract {
 
         assertThat(read(storage, highTag.key())).contains(highTag);
         assertThat(read(storage, Key.of("other"))).isEmpty();
-        assertThat(read(storage("hot", 4), highTag.key())).isEmpty();
+        assertThat(read(subject.storage("hot", 4), highTag.key())).isEmpty();
     }
 
     @Test
-    void returnsDeletionMarkersAndDamagedCellsAsTheyAre() {
+    void returnsDeletionMarkers() {
         Row deletion = Row.deletion(Key.of("gone"), new Version(5, 5));
-        Row damaged = new Row(Key.of("damaged"), 5, new byte[] {1, 2, 3});
-        write(storage, List.of(deletion, damaged));
+        write(storage, List.of(deletion));
 
         assertThat(read(storage, deletion.key())).contains(deletion);
-        assertThat(Samples.scan(subject, 0, storage)).containsExactlyInAnyOrder(deletion, damaged);
+        assertThat(Samples.scan(subject, 0, storage)).containsExactly(deletion);
     }
 
     @Test
@@ -85,7 +70,7 @@ abstract class RowsContract {
     @ParameterizedTest
     @CsvSource({"1, 300, 7", "16, 20, 1", "16, 900, 100", "256, 900, 1000", "4096, 30, 10"})
     void aScanReturnsEveryRowOnceInKeyOrder(int shards, int count, int limit) {
-        Storage sharded = storage("cold", shards);
+        Storage sharded = subject.storage("cold", shards);
         List<Row> rows = rows(count, 1);
         write(sharded, rows);
 
@@ -120,7 +105,7 @@ abstract class RowsContract {
 
     @Test
     void takesMoreOfTheLargestDocumentsThanOneStatementCould() {
-        Storage single = storage("hot", 1);
+        Storage single = subject.storage("hot", 1);
         List<Row> rows = Samples.sorted(IntStream.range(0, 20)
                 .mapToObj(n -> Row.document(Key.of("big-" + n), new Version(1, n), new byte[1 << 20]))
                 .toList());
@@ -129,58 +114,11 @@ abstract class RowsContract {
         assertThat(Samples.all(HashRange.ALL, range -> scan(single, range, 8))).isEqualTo(rows);
     }
 
-    @Test
-    void aPurgeHidesRowsUpToItsTimestampAlsoThoseWrittenLater() {
-        Storage sharded = storage("hot", 256);
-        Row newer = row("newer", 11, 1);
-        write(sharded, rows(300, 10));
-        write(sharded, List.of(newer));
-        write(storage, List.of(row("bystander", 10, 1)));
-
-        subject.call(0, ports -> ports.rows().purge(sharded, 10));
-        write(sharded, List.of(row("late", 10, 1)));
-
-        assertThat(Samples.scan(subject, 0, sharded)).containsExactly(newer);
-        assertThat(Samples.scan(subject, 0, storage)).hasSize(1);
-    }
-
-    @Test
-    void settlingBringsEachSitesWritesToTheOther() {
-        List<Row> rows = rows(200, 1);
-        subject.whileCut(() -> {
-            write(storage, rows.subList(0, 120));
-            subject.call(1, ports -> ports.rows().write(storage, rows.subList(120, 200)));
-            assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows.subList(0, 120));
-        });
-
-        assertThat(Samples.all(
-                        HashRange.ALL,
-                        range -> subject.call(0, ports -> ports.rows().settle(storage, range, 90))))
-                .isEqualTo(rows);
-        subject.whileCut(() -> {
-            assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows);
-            assertThat(Samples.scan(subject, 1, storage)).isEqualTo(rows);
-        });
-    }
-
-    @Test
-    void gatheringBringsWhatAnotherSiteHas() {
-        List<Row> rows = rows(50, 1);
-        subject.whileCut(() -> subject.call(1, ports -> ports.rows().write(storage, rows)));
-
-        assertThat(Samples.all(
-                        HashRange.ALL,
-                        range -> subject.callUntilAnswered(
-                                0, ports -> ports.rows().gather(storage, range, 30))))
-                .isEqualTo(rows);
-        assertThat(Samples.scan(subject, 0, storage)).isEqualTo(rows);
-    }
-
-    private void write(Storage to, List<Row> rows) {
+    void write(Storage to, List<Row> rows) {
         subject.call(0, ports -> ports.rows().write(to, rows));
     }
 
-    private Optional<Row> read(Storage from, Key key) {
+    Optional<Row> read(Storage from, Key key) {
         return subject.call(0, ports -> ports.rows().read(from, key));
     }
 

@@ -19,7 +19,7 @@ class SimulatedStoreTest {
     }
 
     @Nested
-    class Rows extends RowsContract {
+    class Rows extends CassandraRowsContract {
         Rows() {
             super(new Simulated());
         }

@@ -1,6 +1,7 @@
 package dev.decant.lab.store;
 
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Storage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -8,6 +9,11 @@ import java.util.function.Function;
 interface Subject {
     /** Makes the call on the loop of a process in that site, and waits for it. */
     <T> T call(int site, Function<Ports, CompletableFuture<T>> call);
+
+    /** A new one, which takes writes. */
+    default Storage storage(String placement, int shards) {
+        return Samples.storage(placement, shards);
+    }
 
     /** Runs the steps with the sites so far apart that an answer from this site comes long before one from the other. */
     default void whileFarApart(Runnable steps) {

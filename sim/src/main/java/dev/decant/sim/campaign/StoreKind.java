@@ -1,5 +1,6 @@
 package dev.decant.sim.campaign;
 
+import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -10,9 +11,15 @@ public enum StoreKind {
     /** The real nodes, on a simulated network and simulated disks. */
     OWN;
 
-    /** The story as it is played on this store. One that asks for the own store gets it anyway. */
+    private static final Pattern FOR_CASSANDRA = Pattern.compile("(?m)^deploy (?!.* own).*$");
+
+    /** The story as it is played on this store. One for Cassandra may put its repair off, which the own store has no need of. */
     public String adapt(String story) {
-        return this == OWN ? story.replaceFirst("(?m)^(deploy (?!.* own).*)$", "$1 own") : story;
+        return this == OWN
+                ? FOR_CASSANDRA
+                        .matcher(story)
+                        .replaceFirst(line -> line.group().replaceFirst(" round-rest \\S+", "") + " own")
+                : story;
     }
 
     static final class Parser implements ITypeConverter<StoreKind> {

@@ -2,15 +2,11 @@ package dev.decant.sim.nodes;
 
 import static java.time.Duration.ofSeconds;
 
-import dev.decant.protocol.row.Storage;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
-import dev.decant.store.format.Lineage;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
-import dev.decant.store.format.Shard;
-import dev.decant.store.format.ShardState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,8 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** The few things that the store leaves to a person. Each is done only in the state that calls for it, so a run that needs more is stuck. */
 public final class StoreOperator {
@@ -57,8 +51,7 @@ public final class StoreOperator {
         }
     }
 
-    /** @param live the storages that a site's clients or movers must be able to read */
-    public void attend(Function<Integer, List<Storage>> live) {
+    public void attend() {
         for (Trio trio : store.trios().all()) {
             if (trio.members().stream().anyMatch(it -> it.node().isDead() && !trio.isSuperseded(it))
                     && trio.votingSeats().count() < 2) {
@@ -69,13 +62,7 @@ public final class StoreOperator {
                     .filter(it -> trio.seats() == 1 && it.folder().isDamaged && it.folder().opening == null)
                     .forEach(it -> it.folder().clear());
         }
-        for (int site = 0; site < store.sites().size(); site++) {
-            for (Storage storage : live.apply(site)) {
-                for (Shard shard : Shard.allOf(storage)) {
-                    openIfLost(shard, site);
-                }
-            }
-        }
+
         // A retired site has nobody to catch up from.
         store.nodes().stream()
                 .filter(node -> store.isFenced(node.site()))
@@ -118,24 +105,6 @@ public final class StoreOperator {
                                 it.id().group() == trio.group() && it.node().equals(node.self())))
                 .findFirst()
                 .orElseGet(() -> store.addNode(any.site(), any.ring()));
-    }
-
-    private void openIfLost(Shard shard, int site) {
-        boolean isLost = IntStream.range(0, store.sites().size())
-                .filter(other -> other == site || !(store.isFenced(site) || store.isFenced(other)))
-                .mapToObj(other -> store.trios().of(shard.group(), other))
-                .allMatch(trio -> trio.members().stream().noneMatch(it -> it.serves(shard) && !trio.isSuperseded(it)));
-        Trio here = store.trios().of(shard.group(), site);
-        if (isLost && here.wasBroken()) {
-            for (Member member : here.members()) {
-                if (member.folder().stateOf(shard) == ShardState.UNFILLED) {
-                    store.trace().note(member.node(), () -> "is told to OPEN " + WireCall.brief(shard) + " as it is");
-                    member.run()
-                            .ifPresent(run ->
-                                    member.node().machine().accept(() -> run.markFilled(shard, "", Lineage.NONE)));
-                }
-            }
-        }
     }
 
     private void record(Holder holder) {

@@ -29,7 +29,7 @@ public final class Trio {
     private final List<Member> members = new ArrayList<>();
     private final List<Witness> witnesses = new ArrayList<>();
     private boolean isBroken;
-    private boolean wasBroken;
+
     private boolean hasVoted;
 
     Trio(long group, int site) {
@@ -60,10 +60,6 @@ public final class Trio {
     /** A quorum of its seats has lost data, and not all have joined since. That is beyond what the store promises to survive. */
     public boolean isBroken() {
         return isBroken;
-    }
-
-    public boolean wasBroken() {
-        return wasBroken;
     }
 
     public IntStream votingSeats() {
@@ -162,7 +158,7 @@ public final class Trio {
         member.hasLostData = true;
         isBroken |= !survives(other -> false);
         if (isBroken) {
-            wasBroken = true;
+
             witnesses.clear();
         }
     }

@@ -1,6 +1,7 @@
 package dev.decant.sim.story;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.sim.nodes.CatalogLoss;
@@ -98,6 +99,7 @@ final class NodeCommands {
     private void loseCatalog(int site) {
         if (new CatalogLoss(store).strike(site)) {
             store.nodesOf(Backend.CATALOG, site).forEach(SimulatedNode::restart);
+            stage.world().runFor(ofSeconds(2));
         }
     }
 
