@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 
 /** The stories that were written for the model of Cassandra give the same answers on real nodes, unless they say why not. */
@@ -21,12 +22,14 @@ class OwnStoreStoriesTest {
                     + "|trap \\S+ (load|compare|room|peek|mark|purge|measure|fence|tell|(gather|settle) \\S+/|\\S+ baselines))");
 
     @TestFactory
+    @Tag("slow")
     Stream<DynamicTest> eachGoesAsItIsWritten() throws IOException {
         Stream.Builder<DynamicTest> tests = Stream.builder();
         for (Path file : StoriesTest.stories()) {
             String written = Files.readString(file);
             if (!NEEDS_CASSANDRA.matcher(written).find()) {
-                String story = StoreKind.OWN.adapt(written);
+                // Real nodes are never idle, and forget an erasure within this time too.
+                String story = StoreKind.OWN.adapt(written).replace("wait 3d", "wait 40m");
                 tests.add(dynamicTest(
                         file.getFileName().toString(),
                         () -> assertThat(SafeguardRemover.all().tell(story, 1, null))

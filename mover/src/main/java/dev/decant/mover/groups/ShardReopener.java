@@ -23,20 +23,23 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                     if (LostShards.readable(facts).isEmpty()) {
                         throw RequestRefused.noTable(table);
                     }
-                    TableIncarnation incarnation = LostShards.readable(facts).get(0);
+                    // A deleted table of the name counts too: its lost shard would hold up every repair.
                     // Movers then fill any other live storage from this one.
                     return Async.forEach(
-                            incarnation
-                                    .lastSwitchIn(settings.site())
-                                    .map(Shard::allOf)
-                                    .orElse(List.of()),
-                            Copies.SHARDS_AT_ONCE,
-                            shard -> isLost(incarnation, shard)
-                                    .thenCompose(isLost -> isLost
-                                            ? reopen(table, shard)
-                                                    .thenRun(() -> share[0] +=
-                                                            shard.range().fraction())
-                                            : Async.done()));
+                            LostShards.readable(facts),
+                            1,
+                            incarnation -> Async.forEach(
+                                    incarnation
+                                            .lastSwitchIn(settings.site())
+                                            .map(Shard::allOf)
+                                            .orElse(List.of()),
+                                    Copies.SHARDS_AT_ONCE,
+                                    shard -> isLost(incarnation, shard)
+                                            .thenCompose(isLost -> isLost
+                                                    ? reopen(table, shard)
+                                                            .thenRun(() -> share[0] += shard.range()
+                                                                    .fraction())
+                                                    : Async.done())));
                 })
                 .thenApply(reopened -> share[0]);
     }

@@ -200,15 +200,16 @@ public final class OwnStore extends Backend {
 
     /** A successor may wait for ever beside a dead neighbour, and a replica that it has replaced never votes again. */
     private String waitingFor(NodeCalls.Report report) {
-        if (report.replicas().stream()
-                .allMatch(it -> it.waitingFor().isEmpty())) { // A retirement may have cut the news of a group short.
-            return fenced.contains(report.node().site()) && !report.replicas().isEmpty() ? "" : report.waitingFor();
+        // A retirement may have cut the news of a group short.
+        boolean isRetired = fenced.contains(report.node().site());
+        if (report.replicas().stream().allMatch(it -> it.waitingFor().isEmpty())) {
+            return isRetired && !report.node().ring().equals(CATALOG) ? "" : report.waitingFor();
         }
-        boolean hasDead = nodesOf(
-                        report.node().ring(), sites.indexOf(report.node().site()))
-                .stream()
-                .anyMatch(SimulatedNode::isDead);
+        boolean hasDead = nodes.stream()
+                .anyMatch(it ->
+                        it.isDead() && it.self().ring().equals(report.node().ring()));
         return report.replicas().stream()
+                .filter(it -> !isRetired || Group.isCatalog(it.id().group()))
                 .filter(it ->
                         trios.of(it.id().group(), sites.indexOf(it.id().site())).mustVote(it.id(), hasDead))
                 .map(NodeCalls.ReplicaReport::waitingFor)

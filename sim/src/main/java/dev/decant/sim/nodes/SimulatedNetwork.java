@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** All calls to storage nodes. They overtake each other, are lost either way, and may be served long after they failed. */
 public final class SimulatedNetwork {
     private static final long NEAR_NANOS = 100_000;
-    private static final long FAR_NANOS = 35_000_000;
+
     private static final long LOOK_NANOS = 2_000_000_000L;
     private static final long RESET_NANOS = 20_000_000;
     private static final Duration SOONEST = Duration.ofMillis(1);
@@ -46,6 +46,7 @@ public final class SimulatedNetwork {
     private final Set<Runnable> lagging = new LinkedHashSet<>();
     private final List<Exchange> unwatched = new ArrayList<>();
     private final List<Exchange> ghosts = new ArrayList<>();
+    private long farNanos = 35_000_000;
     private Predicate<Exchange> interceptor = exchange -> false;
 
     public SimulatedNetwork(Backend backend, int sites) {
@@ -60,6 +61,11 @@ public final class SimulatedNetwork {
         reset(machine.toString());
         dark.remove(machine.toString());
         listeners.put(machine.toString(), new Listener(machine, ring, service, new LinkedHashSet<>()));
+    }
+
+    /** The least time from one site to another. */
+    public void setDistance(Duration oneWay) {
+        farNanos = oneWay.toNanos();
     }
 
     public Endpoint endpoint(Machine caller) {
@@ -126,7 +132,7 @@ public final class SimulatedNetwork {
     }
 
     private void travel(Machine from, Machine to, Runnable arrival) {
-        long least = from.site() == to.site() ? NEAR_NANOS : FAR_NANOS;
+        long least = from.site() == to.site() ? NEAR_NANOS : farNanos;
         long nanos = least + random.nextLong(least == NEAR_NANOS ? 4 * least : least) + backend.hitch();
         Listener receiver = from.site() == to.site() || lags.isEmpty() ? null : listeners.get(to.toString());
         long lag = receiver == null || !listeners.containsKey(from.toString())

@@ -4,7 +4,6 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
-import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import java.util.ArrayList;
@@ -118,9 +117,9 @@ public final class Trio {
         return least;
     }
 
-    /** Once faults have ended. A group that a dead node never opened belongs to no placement. */
+    /** Once faults have ended. A group that lost a node before it ever voted belongs to no placement. */
     boolean mustVote(ReplicaId replica, boolean ringHasDead) {
-        if (ringHasDead && members.stream().filter(it -> it.id().rank() == 0).count() < Group.FULL_SEATS && !hasVoted) {
+        if (ringHasDead && !hasVoted) {
             return false;
         }
         boolean isLast = members.stream()

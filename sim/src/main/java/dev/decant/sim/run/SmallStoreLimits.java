@@ -61,6 +61,14 @@ record SmallStoreLimits(
                 random.chance(0.1) ? ofMinutes(3) : real.backstopEvery());
     }
 
+    /**
+     * With a log of a few entries, the catalog is compared in full all the time. With pages of a few rows too, that takes hundreds
+     * of round trips, and each step of a move waits for one. The sites must then be near for a recovery to end in minutes.
+     */
+    boolean needsNearSites() {
+        return pageBytes < StoreLimits.STANDARD.pageBytes() && logBytes < StoreLimits.STANDARD.logBytes();
+    }
+
     @Override
     public Duration erasuresLast() {
         return ofMinutes(2);
