@@ -69,6 +69,8 @@ public enum Safeguard {
     SOURCE_BARRIER,
     /** A site carries just before it switches. {@code GroupSteps} */
     SWITCH_CARRY,
+    /** It does without a dead source only if a quorum of the mirror has not joined since the last carry. {@code MirrorTerms} */
+    MIRROR_KEPT_ITS_TERMS,
     /** A site confirms nothing beyond PROMOTED before it has switched itself. {@code OrderState} */
     OWN_SWITCH,
     /** Rows that reach a copy which is not live are carried without waiting for its purge. {@code GroupTidier} */

@@ -76,7 +76,11 @@ public final class GroupSteps implements StepWork {
                                 .thenCompose(opened -> carry(task, incarnation, handovers));
                     // The second only in place of a retired site, whose last writes may be in any site's source alone.
                     case COPIED, CONSISTENT ->
-                        passBarrier(incarnation).thenCompose(passed -> carry(task, incarnation, handovers));
+                        passBarrier(incarnation)
+                                .thenCompose(passed -> carriedFrom(task, incarnation)
+                                                .isEmpty()
+                                        ? Async.done()
+                                        : terms(task, incarnation).around(() -> carry(task, incarnation, handovers)));
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
                 };
@@ -100,7 +104,34 @@ public final class GroupSteps implements StepWork {
 
     @Override
     public CompletableFuture<Void> beforeSwitch(MoveTask task, TableIncarnation incarnation) {
-        return Safeguard.SWITCH_CARRY.holds() ? carry(task, incarnation, handovers) : Async.done();
+        return Safeguard.SWITCH_CARRY.holds()
+                ? carryUnlessNeedless(
+                        task,
+                        incarnation,
+                        ports.loop().nanos()
+                                + settings.limits().deadRingPatience().toNanos())
+                : Async.done();
+    }
+
+    private CompletableFuture<Void> carryUnlessNeedless(MoveTask task, TableIncarnation incarnation, long deadline) {
+        return carry(task, incarnation, handovers)
+                .exceptionallyCompose(failure -> terms(task, incarnation)
+                        .areKept()
+                        .thenCompose(areKept -> {
+                            if (!areKept || !task.isWanted() || !(Async.cause(failure) instanceof Unavailable)) {
+                                return CompletableFuture.failedFuture(failure);
+                            }
+                            return ports.loop().nanos() - deadline >= 0
+                                    ? Async.done()
+                                    : Async.sleep(
+                                                    ports.loop(),
+                                                    settings.limits().firstRetry())
+                                            .thenCompose(woken -> carryUnlessNeedless(task, incarnation, deadline));
+                        }));
+    }
+
+    private MirrorTerms terms(MoveTask task, TableIncarnation incarnation) {
+        return new MirrorTerms(ports, copies.replicas(), task.order(), carriedFrom(task, incarnation));
     }
 
     @Override
@@ -131,6 +162,12 @@ public final class GroupSteps implements StepWork {
                 .toList();
     }
 
+    private List<Storage> carriedFrom(MoveTask task, TableIncarnation incarnation) {
+        return sources(incarnation).stream()
+                .filter(it -> task.order().target().isPresent() && !task.order().targets(it))
+                .toList();
+    }
+
     private CompletableFuture<Void> passBarrier(TableIncarnation incarnation) {
         return Async.forEach(
                 Safeguard.SOURCE_BARRIER.holds() ? sources(incarnation) : List.<Storage>of(),
@@ -144,9 +181,7 @@ public final class GroupSteps implements StepWork {
     /** A long round leaves much to the next step, and says little of what the target has now. So another follows it. */
     private CompletableFuture<Void> carry(MoveTask task, TableIncarnation incarnation, Pacer pacer) {
         Optional<Storage> target = task.order().target();
-        List<Storage> sources = sources(incarnation).stream()
-                .filter(it -> target.isPresent() && !task.order().targets(it))
-                .toList();
+        List<Storage> sources = carriedFrom(task, incarnation);
         int[] roundsLeft = {sources.isEmpty() ? 0 : MOST_ROUNDS};
         return Async.repeatWhile(
                         () -> roundsLeft[0]-- > 0,

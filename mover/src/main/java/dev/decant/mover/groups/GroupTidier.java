@@ -59,6 +59,7 @@ public final class GroupTidier {
         long wholeAt;
         LogVector vector = LogVector.EMPTY;
         boolean hasRestarted;
+        int retiredSites;
 
         /** To be looked at again, whether or not their logs grow. */
         Map<Shard, Held> pending = new TreeMap<>();
@@ -145,7 +146,11 @@ public final class GroupTidier {
             Holder holder, Map<String, OrderRank> open, Function<String, CompletableFuture<TableFacts>> facts) {
         Seen last = seenOf(holder);
         long now = ports.loop().nanos();
-        long run = now - last.wholeAt > settings.limits().fullRepairRest().toNanos() ? 0 : last.run;
+        int retiredSites = settings.retiredSites().size();
+        long run =
+                now - last.wholeAt > settings.limits().fullRepairRest().toNanos() || last.retiredSites != retiredSites
+                        ? 0
+                        : last.run;
         List<Held> held = new ArrayList<>();
         return inventory(holder, new AskInventory(run, last.vector, Optional.empty()), held)
                 .whenComplete((first, failure) -> {
@@ -166,6 +171,7 @@ public final class GroupTidier {
                     last.vector = first.body().vector();
                     last.wholeAt = isWhole ? now : last.wholeAt;
                     last.pending = due;
+                    last.retiredSites = retiredSites;
                     List<Throwable> failures = new ArrayList<>();
                     return Async.forEach(
                                     List.copyOf(due.values()),
@@ -237,8 +243,12 @@ public final class GroupTidier {
         if (keeper.isEmpty()
                 || Stream.concat(keeper.stream(), live.stream())
                         .anyMatch(it -> it.id().equals(id))) {
+            // Half of a retired site's last write may be in a live mirror alone, which a cancel would leave behind.
+            Optional<Storage> other = keeper.filter(it -> !it.id().equals(id) && wasLiveInRetiredSite(incarnation, id));
             // A row may reach a source between the last carry and the switch.
-            return CompletableFuture.completedFuture(live.size() == 1);
+            return other.map(it -> copies.carryLate(holder, held.shard(), table, it))
+                    .orElseGet(Async::done)
+                    .thenApply(carried -> live.size() == 1);
         }
         boolean isPurged =
                 incarnation.orders().stream().anyMatch(it -> it.reached(Step.PURGED) && retires(it.order(), held));
@@ -250,6 +260,17 @@ public final class GroupTidier {
                         : copies.carryLate(holder, held.shard(), table, keeper.get()))
                 .thenCompose(
                         carried -> isPurged ? purge(holder, held, keeper) : CompletableFuture.completedFuture(true));
+    }
+
+    /** No site mirrors before all have filled, so a move that began after the retirement never was. */
+    private boolean wasLiveInRetiredSite(TableIncarnation incarnation, String storage) {
+        return incarnation.orders().stream()
+                .filter(it -> it.order()
+                        .target()
+                        .filter(target -> target.id().equals(storage))
+                        .isPresent())
+                .flatMap(it -> it.confirmations().stream())
+                .anyMatch(it -> settings.retiredSites().contains(it.site()));
     }
 
     /** Only begins it. */
