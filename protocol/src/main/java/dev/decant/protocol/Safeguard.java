@@ -65,7 +65,7 @@ public enum Safeguard {
     RECEIPT_CHECKED,
     /** Each replica is carried from as it is purged. {@code Carrier} */
     REPLICA_HANDS_OVER,
-    /** COPIED passes a barrier on the sources. {@code GroupSteps} */
+    /** COPIED passes a barrier, on the sources or on the target. {@code GroupSteps} */
     SOURCE_BARRIER,
     /** A site carries just before it switches. {@code GroupSteps} */
     SWITCH_CARRY,

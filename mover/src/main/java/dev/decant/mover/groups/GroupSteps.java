@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * <pre>
  * CREATED    fill the target, and carry until a round is short
  * MIRRORING  carry
- * COPIED     pass a barrier on the sources, and carry
+ * COPIED     pass a barrier on the sources or the target, and carry
  * PROMOTED   carry, just before the switch
  * PURGED     each replica seals, carries and deletes
  * </pre>
@@ -76,11 +76,8 @@ public final class GroupSteps implements StepWork {
                                 .thenCompose(opened -> carry(task, incarnation, handovers));
                     // The second only in place of a retired site, whose last writes may be in any site's source alone.
                     case COPIED, CONSISTENT ->
-                        passBarrier(incarnation)
-                                .thenCompose(passed -> carriedFrom(task, incarnation)
-                                                .isEmpty()
-                                        ? Async.done()
-                                        : terms(task, incarnation).around(() -> carry(task, incarnation, handovers)));
+                        passBarriers(task, step, incarnation)
+                                .thenCompose(passed -> carryAndRecordTerms(task, incarnation));
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
                 };
@@ -168,14 +165,46 @@ public final class GroupSteps implements StepWork {
                 .toList();
     }
 
-    private CompletableFuture<Void> passBarrier(TableIncarnation incarnation) {
+    /**
+     * Either barrier will do, so one ring that lags holds up no move. Every site has confirmed its carry, so what it has acknowledged
+     * is logged in its target, or else came there by a fill and is in every site's source.
+     */
+    private CompletableFuture<?> passBarriers(MoveTask task, Step step, TableIncarnation incarnation) {
+        List<Storage> target = task.order().target().stream().toList();
+        // Not if a site was retired during the move, as its carry may never have left it.
+        boolean mayUseTarget = step == Step.COPIED
+                && !target.isEmpty()
+                && incarnation.top().confirmations().stream()
+                        .noneMatch(it -> settings.retiredSites().contains(it.site()));
+        return Async.map(
+                Safeguard.SOURCE_BARRIER.holds() && !sources(incarnation).isEmpty()
+                        ? settings.sites()
+                        : List.<String>of(),
+                site -> {
+                    CompletableFuture<Void> onSources = passBarrier(sources(incarnation), site);
+                    CompletableFuture<Void> onTarget = mayUseTarget ? passBarrier(target, site) : onSources;
+                    return onSources
+                            .exceptionallyCompose(failure -> onTarget)
+                            .acceptEither(onTarget.exceptionallyCompose(failure -> onSources), passed -> {});
+                });
+    }
+
+    private CompletableFuture<Void> passBarrier(List<Storage> storages, String site) {
         return Async.forEach(
-                Safeguard.SOURCE_BARRIER.holds() ? sources(incarnation) : List.<Storage>of(),
+                storages,
                 1,
-                source -> Copies.forEachShard(
-                        source,
-                        shard -> Async.map(
-                                settings.sites(), site -> barriers.pass(shard.group(), site, settings.site()))));
+                storage -> Copies.forEachShard(storage, shard -> barriers.pass(shard.group(), site, settings.site())));
+    }
+
+    /** A site that the others have retired may get here without its handshake, while its servers still write to the source alone. */
+    private CompletableFuture<Void> carryAndRecordTerms(MoveTask task, TableIncarnation incarnation) {
+        return carriedFrom(task, incarnation).isEmpty()
+                        || incarnation
+                                .top()
+                                .confirmation(Step.MIRRORING, settings.site())
+                                .isEmpty()
+                ? carry(task, incarnation, handovers)
+                : terms(task, incarnation).around(() -> carry(task, incarnation, handovers));
     }
 
     /** A long round leaves much to the next step, and says little of what the target has now. So another follows it. */
