@@ -28,9 +28,14 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
         return options(frugal ? heapMiB / 2 : heapMiB);
     }
 
-    /** For a process whose memory is mostly outside its heap. */
+    /**
+     * For a process whose memory is mostly outside its heap. Once a move has filled that, it grows to several times what
+     * lives, and stays so, which about halves the collector's work. Journal 1542.
+     */
     List<String> optionsWithSmallStart() {
-        return options(32);
+        List<String> options = options(32);
+        options.addAll(List.of("-XX:MinHeapFreeRatio=85", "-XX:MaxHeapFreeRatio=100"));
+        return options;
     }
 
     private List<String> options(int firstHeapMiB) {

@@ -37,6 +37,7 @@ final class Database {
     }
 
     private final Path folder;
+    private final DiskProfile profile;
     private final DBOptions options;
     private final Options rowOptions;
     private final List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -46,21 +47,26 @@ final class Database {
     private final CompletableFuture<DiskFailure> failure = new CompletableFuture<>();
     private volatile boolean isClosed;
 
-    Database(RocksEngine engine, Path folder, boolean isCold, boolean isNew) throws RocksDBException {
+    Database(RocksEngine engine, Path folder, DiskProfile profile, boolean isNew) throws RocksDBException {
         this.folder = folder;
+        this.profile = profile;
         options = engine.databaseOptions().setCreateIfMissing(isNew).setCreateMissingColumnFamilies(isNew);
-        rowOptions = new Options(options, engine.optionsOf(Column.ROWS, isCold));
+        rowOptions = new Options(options, engine.optionsOf(Column.ROWS, profile));
         List<ColumnFamilyDescriptor> columns = new ArrayList<>();
         columns.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, engine.ownOptions()));
-        columns.add(new ColumnFamilyDescriptor("rows".getBytes(UTF_8), engine.optionsOf(Column.ROWS, isCold)));
-        columns.add(new ColumnFamilyDescriptor("log".getBytes(UTF_8), engine.optionsOf(Column.LOG, isCold)));
-        columns.add(new ColumnFamilyDescriptor("state".getBytes(UTF_8), engine.optionsOf(Column.STATE, isCold)));
+        columns.add(new ColumnFamilyDescriptor("rows".getBytes(UTF_8), engine.optionsOf(Column.ROWS, profile)));
+        columns.add(new ColumnFamilyDescriptor("log".getBytes(UTF_8), engine.optionsOf(Column.LOG, profile)));
+        columns.add(new ColumnFamilyDescriptor("state".getBytes(UTF_8), engine.optionsOf(Column.STATE, profile)));
         try {
             rocks = RocksDB.open(options, folder.toString(), columns, handles);
         } catch (RocksDBException | RuntimeException e) {
             closeOptions();
             throw e;
         }
+    }
+
+    DiskProfile profile() {
+        return profile;
     }
 
     Path folder() {

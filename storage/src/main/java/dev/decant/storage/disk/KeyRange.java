@@ -28,7 +28,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
         return Arrays.compareUnsigned(from, to) >= 0;
     }
 
-    /** Of the snapshot, or else of the present. What is only passed through stays out of the cache. */
+    /** Of the snapshot, or else of the present. The rows of tables are only passed through, and stay out of the cache. */
     void scan(Database database, @Nullable Snapshot snapshot, BiPredicate<byte[], byte[]> visitor) {
         database.run(rocks -> {
             if (isEmpty()) {
@@ -40,7 +40,8 @@ record KeyRange(Column column, byte[] from, byte[] to) {
                             database.handle(column),
                             options.setSnapshot(snapshot)
                                     .setIterateUpperBound(end)
-                                    .setFillCache(column != Column.ROWS))) {
+                                    .setFillCache(
+                                            column != Column.ROWS || database.profile() == DiskProfile.CATALOG))) {
                 for (rows.seek(from); rows.isValid() && visitor.test(rows.key(), rows.value()); rows.next()) {
                     database.requireUsable();
                 }

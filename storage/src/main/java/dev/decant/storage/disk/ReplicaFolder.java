@@ -12,7 +12,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
 
 /** Opens the database in a replica's folder, and leaves the note in its proof only if nothing has been lost. */
-record ReplicaFolder(Path path, Identity identity, boolean isCold) {
+record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
     private static final byte[] OWNER = "owner".getBytes(UTF_8);
     private static final String OPENING = "opening";
 
@@ -30,7 +30,7 @@ record ReplicaFolder(Path path, Identity identity, boolean isCold) {
         if (!found.reaches(proof.manifest())) {
             proof.dropNote();
         }
-        Database database = new Database(engine, path, isCold, false);
+        Database database = new Database(engine, path, profile, false);
         return prepare(database, proof, rocks -> {
             byte[] owner = rocks.get(database.own(), OWNER);
             if (owner == null) {
@@ -62,7 +62,7 @@ record ReplicaFolder(Path path, Identity identity, boolean isCold) {
     private Database create(RocksEngine engine, Proof proof) throws IOException, RocksDBException {
         Folders.create(path);
         try {
-            Database database = new Database(engine, path, isCold, true);
+            Database database = new Database(engine, path, profile, true);
             return prepare(database, proof, rocks -> {
                 try (WriteOptions options = new WriteOptions()) {
                     rocks.put(database.own(), options.setSync(true), OWNER, identity.bytes());

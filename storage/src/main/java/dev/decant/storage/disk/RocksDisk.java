@@ -36,15 +36,13 @@ final class RocksDisk implements Disk {
     private volatile boolean isClosing;
     private volatile long usedBytes;
 
-    /** @param hasTables false for a replica of the catalog */
-    RocksDisk(Database database, Proof proof, DiskThreads threads, DiskActivity activity, boolean hasTables)
-            throws IOException {
+    RocksDisk(Database database, Proof proof, DiskThreads threads, DiskActivity activity) throws IOException {
         this.database = database;
         this.proof = proof;
         this.noteAtOpening = proof.note();
         this.threads = threads;
         this.activity = activity;
-        this.hasTables = hasTables;
+        this.hasTables = database.profile() != DiskProfile.CATALOG;
         this.writer = new SyncWriter(database, proof, activity);
         this.staging = new Staging(database, writer, threads.chores(), activity);
         this.reclaimer = new SpaceReclaimer(database, writer);

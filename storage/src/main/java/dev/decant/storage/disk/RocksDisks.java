@@ -1,6 +1,5 @@
 package dev.decant.storage.disk;
 
-import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskFailure;
@@ -107,9 +106,10 @@ public final class RocksDisks implements Disks, AutoCloseable {
         Proof proof = proofs.take(cluster, replica, folder);
         Database database = null;
         try {
-            database = new ReplicaFolder(folderOf(replica), Identity.ofReplica(cluster, replica), cold)
+            database = new ReplicaFolder(
+                            folderOf(replica), Identity.ofReplica(cluster, replica), DiskProfile.of(replica, cold))
                     .open(engine, proof);
-            return new RocksDisk(database, proof, threads, activity, !Group.isCatalog(replica.group()));
+            return new RocksDisk(database, proof, threads, activity);
         } catch (IOException | RocksDBException | RuntimeException e) {
             if (database != null) {
                 database.close();

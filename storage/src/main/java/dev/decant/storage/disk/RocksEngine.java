@@ -37,6 +37,10 @@ final class RocksEngine implements AutoCloseable {
     static final long UNLIMITED = 1L << 40;
 
     private static final Logger LOG = LoggerFactory.getLogger("rocksdb");
+
+    /** Leases alone fill it. A large one would take an idle node's memory, and have scans pass many deleted rows. */
+    private static final long CATALOG_BUFFER_BYTES = 2 << 20;
+
     private static final long REFILL_MICROS = 10_000;
 
     private final Cache cache;
@@ -60,6 +64,7 @@ final class RocksEngine implements AutoCloseable {
     };
 
     private final ColumnFamilyOptions own;
+    private final ColumnFamilyOptions catalog;
     private final ColumnFamilyOptions hot;
     private final ColumnFamilyOptions cold;
 
@@ -67,6 +72,7 @@ final class RocksEngine implements AutoCloseable {
         cache = new LRUCache(memoryBytes, -1, false, 0.5);
         buffers = new WriteBufferManager(memoryBytes / 2, cache, false);
         bufferBytes = Math.min(FILE_BYTES, memoryBytes / 8);
+        catalog = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10).setWriteBufferSize(CATALOG_BUFFER_BYTES);
         hot = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10);
         cold = columnOptions(CompressionType.ZSTD_COMPRESSION, 64 << 10);
         own = columnOptions(CompressionType.NO_COMPRESSION, 8 << 10).setMergeOperator(sum);
@@ -111,8 +117,12 @@ final class RocksEngine implements AutoCloseable {
         return own;
     }
 
-    ColumnFamilyOptions optionsOf(Column column, boolean isCold) {
-        return isCold && column == Column.ROWS ? cold : hot;
+    ColumnFamilyOptions optionsOf(Column column, DiskProfile profile) {
+        return switch (profile) {
+            case CATALOG -> catalog;
+            case HOT -> hot;
+            case COLD -> column == Column.ROWS ? cold : hot;
+        };
     }
 
     void paceCompaction(long bytesPerSecond) {
@@ -160,6 +170,7 @@ final class RocksEngine implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(own, hot, cold, log, pace, sum, filter, buffers, cache).forEach(AbstractNativeReference::close);
+        List.of(own, catalog, hot, cold, log, pace, sum, filter, buffers, cache)
+                .forEach(AbstractNativeReference::close);
     }
 }
