@@ -120,15 +120,16 @@ public final class AgreementRounds implements Repairs {
                                         .filter(it -> it.name().equals(flow.placement()))
                                         .toList(),
                                 1,
-                                placement -> Async.forEach(
-                                                placement.groups(),
-                                                GROUPS_AT_ONCE,
-                                                group -> barriers.pass(group, flow.from(), flow.to()))
-                                        .thenCompose(covered -> tidier.tidy(placement))))
+                                placement -> tidier.withAllGroups(placement).thenCompose(all -> cover(flow, all))))
                         .thenCompose(tidied -> board.echo(flow, beacons))
                         .thenApply(echoed -> beacons.size() >= settings.sites().size()))
                 .exceptionallyCompose(failure -> board.explain(
                                 flow, String.valueOf(Async.cause(failure).getMessage()))
                         .thenCompose(explained -> CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Void> cover(Flow flow, Placement placement) {
+        return Async.forEach(placement.groups(), GROUPS_AT_ONCE, group -> barriers.pass(group, flow.from(), flow.to()))
+                .thenCompose(covered -> tidier.tidy(placement));
     }
 }

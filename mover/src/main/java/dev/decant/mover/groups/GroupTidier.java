@@ -93,6 +93,14 @@ public final class GroupTidier {
         return rounds.join(placement.name(), placement);
     }
 
+    public CompletableFuture<Placement> withAllGroups(Placement placement) {
+        return store.directory()
+                .groupIdsFor(placement.name())
+                .thenApply(ids -> placement.withGroups(Stream.concat(placement.groups().stream(), ids.stream())
+                        .distinct()
+                        .toList()));
+    }
+
     private CompletableFuture<Void> round(Placement placement) {
         List<Throwable> failures = new ArrayList<>();
         return latestOpenOrders()

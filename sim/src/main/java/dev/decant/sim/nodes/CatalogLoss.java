@@ -37,8 +37,7 @@ public record CatalogLoss(OwnStore store) {
                 .filter(Lines::isValue)
                 .collect(Collectors.partitioningBy(row -> others.stream()
                         .allMatch(it -> it.assured(SHARED, row.key())
-                                .filter(kept ->
-                                        !row.isNewerThan(kept) || row.version().equals(kept.version()))
+                                .filter(kept -> kept.covers(row))
                                 .isPresent())));
         List<Row> safe = bySafety.getOrDefault(true, List.of());
         List<Row> doomed = bySafety.getOrDefault(false, List.of());

@@ -101,6 +101,14 @@ public final class Directory implements GroupViews {
         return ids(GROUPS);
     }
 
+    /**
+     * All that may hold the placement's storages. Its own record can name fewer: of two who add it at once, each makes groups, and
+     * the loser's may have been given tables by then.
+     */
+    public CompletableFuture<List<Long>> groupIdsFor(String placement) {
+        return ids(groupsFor(placement));
+    }
+
     /** Those in which the node has ever been named, and none of the catalog's. */
     public CompletableFuture<List<Long>> groupIdsOf(String node) {
         return ids(replicasOf(node));
@@ -146,6 +154,10 @@ public final class Directory implements GroupViews {
                         it -> index(replicasOf(it.node().name()), group.id())));
     }
 
+    CompletableFuture<Void> offer(Group group) {
+        return index(groupsFor(group.placement()), group.id());
+    }
+
     private CompletableFuture<Void> index(MetadataPartition index, long group) {
         return metadata.get().write(index, List.of(new MetadataRow(Group.nameOf(group), 1, new byte[0])));
     }
@@ -167,5 +179,9 @@ public final class Directory implements GroupViews {
 
     private static MetadataPartition replicasOf(String node) {
         return MetadataPartition.inGroup("replicas", node);
+    }
+
+    private static MetadataPartition groupsFor(String placement) {
+        return MetadataPartition.inGroup("offered", placement);
     }
 }

@@ -92,7 +92,11 @@ public final class Founder {
                                             ReplicaCalls.MARKS,
                                             new ReplicaCalls.AskMarks(List.of()),
                                             timeout))))
-                            .thenApply(voting -> groups.stream().map(Group::id).toList());
+                            .thenCompose(voting -> Async.forEach(
+                                    groups,
+                                    CALLS_AT_ONCE,
+                                    group -> untilDone(() -> store.directory().offer(group))))
+                            .thenApply(offered -> groups.stream().map(Group::id).toList());
                 }));
     }
 
