@@ -65,7 +65,7 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             protocol   | row port support catchup catalog sites changes lease documents move
             store      | format port call quorum replica catalog transfer host
-            mover      | config capacity catalog membership pacing copy purge repair schedule
+            mover      | config capacity catalog membership pacing copy purge repair groups agreement schedule
             operations | plan tables batch role
             server     | json port access monitoring http api
             """)

@@ -169,6 +169,7 @@ public final class GroupTidier {
                     }
                 })
                 .thenCompose(first -> {
+                    copies.replicas().heardFrom(holder);
                     boolean isWhole = first.voice().run() != run;
                     Map<Shard, Held> due = isWhole ? new TreeMap<>() : last.pending;
                     held.stream()

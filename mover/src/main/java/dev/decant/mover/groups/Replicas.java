@@ -17,9 +17,11 @@ import dev.decant.store.transfer.TransferCalls.Outcome;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -34,6 +36,8 @@ public final class Replicas {
     private final Map<String, Long> silentAt = new HashMap<>();
 
     private final Map<ReplicaId, Long> failedAt = new HashMap<>();
+
+    private final Set<String> probed = new HashSet<>();
 
     public Replicas(StoreClient store) {
         this.store = store;
@@ -71,6 +75,7 @@ public final class Replicas {
         return group(shard.group())
                 .thenCompose(group -> {
                     List<Holder> holders = group.candidatesIn(site());
+                    askSilent(holders, shard);
                     Collections.rotate(holders, turn);
                     long now = store.loop().nanos();
                     forgetOld(now);
@@ -106,6 +111,7 @@ public final class Replicas {
         forgetOld(store.loop().nanos());
         return group(shard.group()).thenCompose(group -> {
             List<Holder> all = group.candidatesIn(site);
+            askSilent(all, shard);
             List<Holder> likely = all.stream().filter(it -> !isSilent(it)).toList();
             return Async.map(likely.size() < group.quorum() ? all : likely, holder -> markOf(holder, shard))
                     .thenApply(answers -> {
@@ -121,7 +127,7 @@ public final class Replicas {
     private CompletableFuture<Optional<Answer<Mark>>> markOf(Holder holder, Shard shard) {
         return marks.of(holder, shard).handle((answer, failure) -> {
             if (failure == null) {
-                silentAt.remove(holder.node().name());
+                heardFrom(holder);
                 return Optional.of(answer);
             }
             PeriodicTask.reportIfBug(store.events(), holder.toString(), failure);
@@ -129,6 +135,20 @@ public final class Replicas {
             store.directory().doubt(shard.group());
             return Optional.empty();
         });
+    }
+
+    /** Nobody waits for these answers. They tell when a node is back, and keep one that is paused from being waited for again. */
+    private void askSilent(List<Holder> holders, Shard shard) {
+        for (Holder holder : holders) {
+            String node = holder.node().name();
+            if (isSilent(holder) && probed.add(node)) {
+                markOf(holder, shard).thenRun(() -> probed.remove(node));
+            }
+        }
+    }
+
+    void heardFrom(Holder holder) {
+        silentAt.remove(holder.node().name());
     }
 
     private boolean isSilent(Holder holder) {
