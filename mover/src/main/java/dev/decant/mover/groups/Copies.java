@@ -31,6 +31,9 @@ import java.util.stream.IntStream;
 public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes) {
     static final int SHARDS_AT_ONCE = 16;
 
+    /** How the label of a pass begins that fills a shard which every site has lost. */
+    static final String AFTER_LOSS = "lost-";
+
     CompletableFuture<Void> open(Owner owner, Storage storage) {
         return open(replicas, owners, owner, storage);
     }
@@ -63,14 +66,19 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                         .exceptionallyCompose(failure -> replicas.marks()
                                                 .ofUnsealed(replicas.site(), shard)
                                                 .thenCompose(answered -> fillAgain(
-                                                        task.table(), move, from, to, shard, task::isWanted))))
+                                                        "again-",
+                                                        task.table(),
+                                                        move,
+                                                        from,
+                                                        to,
+                                                        shard,
+                                                        task::isWanted))))
                         .thenApply(filled -> tally));
     }
 
     CompletableFuture<Void> fillAgain(
-            String table, String job, Storage from, Storage to, Shard shard, BooleanSupplier wanted) {
-        String label =
-                "again-" + Long.toHexString(replicas.store().loop().random().nextLong());
+            String why, String table, String job, Storage from, Storage to, Shard shard, BooleanSupplier wanted) {
+        String label = why + Long.toHexString(replicas.store().loop().random().nextLong());
         RangePass load = new RangePass(table, job, label, RangePass.Kind.LOAD, from, to, shard.range());
         replicas.store()
                 .events()

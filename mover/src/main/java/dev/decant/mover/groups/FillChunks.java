@@ -66,7 +66,7 @@ public final class FillChunks {
                 + pass.to().runOf(rest.from())
                 + (loads ? 0 : 1);
         CompletableFuture<Optional<Baseline>> baseline =
-                loads ? baselineOf(from) : CompletableFuture.completedFuture(Optional.empty());
+                loads ? baselineOf(pass, from) : CompletableFuture.completedFuture(Optional.empty());
         return replicas.group(to.group())
                 .thenApply(group -> new Receivers(to, group.candidatesIn(replicas.site()), group.quorum(), 0))
                 .thenCombine(
@@ -76,7 +76,11 @@ public final class FillChunks {
     }
 
     /** What a quorum of every site has, and so needs to cross between none. */
-    private CompletableFuture<Optional<Baseline>> baselineOf(Shard shard) {
+    private CompletableFuture<Optional<Baseline>> baselineOf(RangePass pass, Shard shard) {
+        if (pass.label().startsWith(Copies.AFTER_LOSS)) {
+            // Another site may be filling the same shard from a copy with other rows, and only logs would tell either.
+            return CompletableFuture.completedFuture(Optional.of(Baseline.NOTHING));
+        }
         CompletableFuture<Optional<Baseline>> baseline = baselines.get(shard);
         if (baseline == null) {
             baseline = Async.map(settings.sites(), site -> replicas.marks().ofUnsealed(site, shard))

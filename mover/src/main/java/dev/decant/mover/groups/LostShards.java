@@ -191,7 +191,13 @@ public final class LostShards {
                         + ", which no site has any more, or else `decant repair reopen " + table + "`");
             }
             return copies.fillAgain(
-                    table, incarnation.top().order().moveId(), others.get(whole.indexOf(true)), storage, shard, wanted);
+                    Copies.AFTER_LOSS,
+                    table,
+                    incarnation.top().order().moveId(),
+                    others.get(whole.indexOf(true)),
+                    storage,
+                    shard,
+                    wanted);
         });
     }
 

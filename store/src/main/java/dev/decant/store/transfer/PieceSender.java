@@ -88,7 +88,9 @@ final class PieceSender {
     private Piece<Load> rows(ReplicaSnapshot snapshot, Send send, HashRange rest, Baseline baseline) {
         List<Row> rows = new ArrayList<>();
         Outcome size = scan(snapshot, send, rest, rows::add);
-        Predicate<Key> isNew = loggedBeyond(snapshot, send.from(), baseline.vector(), rest.endingAt(size.end()));
+        Predicate<Key> isNew = baseline.logsAll()
+                ? key -> true
+                : loggedBeyond(snapshot, send.from(), baseline.vector(), rest.endingAt(size.end()));
         boolean mayHideNew = !send.from().equals(send.to().shard()) && !Safeguard.STABLE_FILL.holds();
         Map<Boolean, List<Row>> byLogged =
                 rows.stream().collect(Collectors.partitioningBy(row -> isNew.test(row.key()) && !mayHideNew));

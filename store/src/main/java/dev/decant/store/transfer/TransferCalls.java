@@ -120,7 +120,14 @@ public final class TransferCalls {
             @Tag(6) boolean forQuorum,
             @Tag(7) Optional<WorkPriority> pace) {}
 
-    public record Baseline(@Tag(1) LogVector vector) {}
+    /** @param logsAll the receivers also log the rows that no log of the sender has */
+    public record Baseline(@Tag(1) LogVector vector, @Tag(2) boolean logsAll) {
+        public static final Baseline NOTHING = new Baseline(LogVector.EMPTY, true);
+
+        public Baseline(LogVector vector) {
+            this(vector, false);
+        }
+    }
 
     public record Load(
             @Tag(1) Shard shard,
