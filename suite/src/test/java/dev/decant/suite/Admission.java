@@ -28,8 +28,8 @@ record Admission(Resources whole, Resources free) {
             claimed = claimed.plus(claim.expected().max(claim.used()));
             yetToCome = yetToCome.plus(claim.expected().less(claim.used()));
         }
-        // A want of cores only slows things, so other work on the machine cannot hold the run below a third of them.
-        double cores = claimed.cores() <= whole.cores() / 3 ? 0 : needs.cores() + KEPT_FREE * whole.cores();
+        // A want of cores only slows things, so other work on the machine cannot hold the run below half of them.
+        double cores = claimed.cores() <= whole.cores() / 2 ? 0 : needs.cores() + KEPT_FREE * whole.cores();
         return whole.cores() >= CORES_TO_SHARE
                 && claimed.fitsIn(whole.times(MOST_CLAIMED))
                 && yetToCome.plus(whole.times(KEPT_FREE)).withCores(cores).fitsIn(free);

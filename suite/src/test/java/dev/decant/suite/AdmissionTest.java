@@ -50,9 +50,9 @@ class AdmissionTest {
     }
 
     @Test
-    void onABusyMachineTheRunKeepsAThirdOfTheCores() {
+    void onABusyMachineTheRunKeepsHalfOfTheCores() {
         Admission busy = new Admission(LARGE, LARGE.withCores(0));
-        assertThat(busy.admits(JOB, List.of(GROWN))).isTrue();
-        assertThat(busy.admits(JOB, List.of(GROWN, GROWN))).isFalse();
+        assertThat(busy.admits(JOB, nCopies(3, GROWN))).isTrue();
+        assertThat(busy.admits(JOB, nCopies(4, GROWN))).isFalse();
     }
 }
