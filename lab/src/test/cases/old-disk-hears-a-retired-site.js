@@ -2,6 +2,7 @@
 // The promise: nothing that a retired site holds reaches the others.
 // A node's data and its run.dir are put back to before the retirement, in a new container (links stand in for older volumes), so it shows no damage, and has no marker.
 // The retired site is reachable again, and serves on. The only witness that has seen a later disk is paused.
+// may say "the retired site did not serve on": the link holds a notice of the retirement for up to 30 s, and a site that gets one rightly stops
 'use strict';
 const {fs, execFileSync, dir, cluster, of, east, west, sleep, decant, must, range, call, until, table, kill, start, listens, promise, probe} = require('./lib');
 const {log, signal} = require('./lib-returning-node'), {memoryOf} = require('./lib-old-volumes');

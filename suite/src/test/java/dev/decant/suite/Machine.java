@@ -47,6 +47,7 @@ final class Machine {
                 whole.threads() - Integer.parseInt(proc("loadavg").split("[ /]")[4]));
     }
 
+    /** Work of a low priority, such as a campaign of seeds, counts as idle, since it gives way. */
     private double busyShareSinceLastLook() throws IOException {
         long busy = 0;
         long all = 0;
@@ -58,7 +59,7 @@ final class Machine {
                         Arrays.stream(words, 1, 9).mapToLong(Long::parseLong).toArray();
                 long sum = Arrays.stream(ticks).sum();
                 all += sum;
-                busy += sum - ticks[3] - ticks[4];
+                busy += sum - ticks[1] - ticks[3] - ticks[4];
             }
         }
         double share = (double) (busy - busyTicks) / Math.max(1, all - allTicks);
