@@ -189,7 +189,7 @@
   <profiles>
     <profile>
       <!-- Every test, so also what only faults on real clusters show. The modules are only built, and suite/ then runs
-           all of their tests side by side. Off, since it takes hours on 2 cores (journal 1450). Turn it on with -Pall
+           all of their tests side by side. Off, since they take 7 hours of CPU (journal 1450). Turn it on with -Pall
            before a release, as CI does. The gain has no figure. -->
       <id>all</id>
       <build>
