@@ -101,7 +101,7 @@ public interface StoreLimits {
         return Duration.ofMillis(100);
     }
 
-    /** The same, for the catalog that all sites share, near or far. */
+    /** The same, to another site, for the catalog that all sites share. */
     default Duration catalogBatchEvery() {
         return Duration.ofMillis(5);
     }

@@ -5,6 +5,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.Peers;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.port.Workers;
@@ -65,6 +66,10 @@ record Core(
 
     boolean isOpen() {
         return disk.isOpen();
+    }
+
+    boolean isSitesOwnCatalog() {
+        return Group.isCatalog(state.group()) && state.group() != Group.CATALOG;
     }
 
     boolean isFar(String site) {

@@ -4,7 +4,7 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
-import dev.decant.store.format.Group;
+import dev.decant.store.call.Call;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.ReplicaId;
@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * shard's seal</em>. So whoever has read one replica's logs to their end may adopt that replica's whole vector.
  */
 final class Follower {
+    record Applying(CompletableFuture<Void> stored, CompletableFuture<Void> adopted) {}
+
     /** A vector that one run of a sender had when its logs ended there. */
     private record Goal(long run, LogVector ends, LogVector vector) {}
 
@@ -55,7 +57,7 @@ final class Follower {
     }
 
     private CompletableFuture<Void> applyNow(Answer<?> sender, Batch batch) {
-        return apply(sender, batch, Async.done(), Duration.ZERO);
+        return apply(sender, batch, Async.done(), Duration.ZERO).adopted;
     }
 
     /**
@@ -63,29 +65,36 @@ final class Follower {
      *
      * @param grace how long a row that is lacking may take to come by another way, before it is fetched
      */
-    CompletableFuture<Void> apply(Answer<?> sender, Batch batch, CompletableFuture<Void> previous, Duration grace) {
+    Applying apply(Answer<?> answer, Batch batch, CompletableFuture<Void> previous, Duration grace) {
         if (core.state().vector().covers(batch.reaches())) {
-            return previous;
+            return new Applying(Async.done(), previous);
         }
+        // Many batches may wait behind a comparison, so what waits keeps no rows.
+        Answer<?> sender = new Answer<>(answer.from(), answer.voice(), Call.NOTHING);
+        Batch rest = batch.withoutChanges();
+        CompletableFuture<Void> turn = CompletableFuture.allOf(previous, comparisons.run(sender, rest));
         Intake intake = new Intake(core, links, sender);
         List<Intake.Entry> bare = new ArrayList<>();
         batch.changes().forEach(some -> bare.addAll(Intake.entries(some.shard(), some.origin(), some.heads())));
-        return comparisons
-                .run(sender, batch)
-                .thenCompose(compared -> intake.sift(bare))
-                .thenCompose(sifted -> {
-                    List<Changes> rows = new ArrayList<>(sifted.unlogged());
-                    batch.changes().stream().filter(it -> !it.rows().isEmpty()).forEach(rows::add);
-                    if (sifted.lacking().isEmpty() && (rows.isEmpty() || previous.isDone())) {
-                        return previous.thenCompose(done -> adopt(sender, batch, rows, grace));
-                    }
-                    CompletableFuture<Void> waited = isHurried(grace) ? Async.done() : Async.sleep(core.loop(), grace);
-                    return intake.store(rows, List.of())
-                            .thenCompose(stored -> sifted.lacking().isEmpty() ? Async.done() : waited)
-                            .thenCompose(done -> intake.obtain(sifted.lacking()))
-                            .thenCompose(obtained -> previous)
-                            .thenCompose(done -> adopt(sender, batch, List.of(), Duration.ZERO));
-                });
+        boolean[] isAdopted = {false};
+        CompletableFuture<Void> stored = intake.sift(bare).thenCompose(sifted -> {
+            List<Changes> rows = new ArrayList<>(sifted.unlogged());
+            batch.changes().stream().filter(it -> !it.rows().isEmpty()).forEach(rows::add);
+            isAdopted[0] = sifted.lacking().isEmpty() && turn.isDone();
+            if (isAdopted[0]) {
+                return turn.thenCompose(done -> adopt(sender, rest, rows, grace));
+            }
+            CompletableFuture<Void> waited =
+                    sifted.lacking().isEmpty() || isHurried(grace) ? Async.done() : Async.sleep(core.loop(), grace);
+            return intake.store(rows, List.of())
+                    .thenCompose(done -> waited)
+                    .thenCompose(done -> intake.obtain(sifted.lacking()));
+        });
+        return new Applying(
+                stored,
+                stored.thenCompose(done -> turn)
+                        .thenCompose(
+                                done -> isAdopted[0] ? Async.done() : adopt(sender, rest, List.of(), Duration.ZERO)));
     }
 
     private boolean isHurried(Duration grace) {
@@ -93,11 +102,8 @@ final class Follower {
     }
 
     private CompletableFuture<Void> adopt(Answer<?> sender, Batch batch, List<Changes> rows, Duration grace) {
-        boolean mayWait = rows.isEmpty()
-                && batch.seals().isEmpty()
-                && batch.cutAt().isEmpty()
-                && !isHurried(grace)
-                && core.state().group() != Group.CATALOG;
+        boolean mayWait =
+                rows.isEmpty() && batch.seals().isEmpty() && batch.cutAt().isEmpty() && !isHurried(grace);
         return new Intake(core, links, sender)
                 .store(mayWait ? WriteQueue.Kind.PASSENGER : WriteQueue.Kind.STREAM, rows, batch.seals(), commit -> {
                     if (!commit.covers(batch.since())) {

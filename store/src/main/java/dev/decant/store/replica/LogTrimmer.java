@@ -3,7 +3,6 @@ package dev.decant.store.replica;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.call.ReplicaCalls;
-import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.port.Disks;
 import java.time.Duration;
@@ -37,9 +36,9 @@ final class LogTrimmer {
 
     /** A site's own catalog has few rows, which change all the time, so comparing them is cheaper than a long log. */
     private Duration lifetime() {
-        long group = core.state().group();
+
         Duration usual = core.limits().logLasts();
-        return Group.isCatalog(group) && group != Group.CATALOG
+        return core.isSitesOwnCatalog()
                 ? Collections.min(List.of(usual, core.limits().erasuresLast()))
                 : usual;
     }

@@ -101,6 +101,10 @@ final class PeerCalls {
             return new Batch(since, vector, Optional.empty(), List.of(), List.of(), List.of(), LogVector.EMPTY);
         }
 
+        Batch withoutChanges() {
+            return new Batch(since, vector, cutAt, List.of(), seals, trimmed, ends);
+        }
+
         LogVector reaches() {
             return cutAt.orElse(vector);
         }

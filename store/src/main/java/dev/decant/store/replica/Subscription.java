@@ -32,6 +32,8 @@ final class Subscription {
     }
 
     private static final int LEAST_PAGES = 3;
+    /** Batches that may wait, without their rows, for a comparison to end. */
+    private static final int MOST_UNADOPTED = 1 << 14;
 
     private final Core core;
     private final Links links;
@@ -99,19 +101,20 @@ final class Subscription {
         }
     }
 
-    /** Every step of a move waits for the shared catalog's rows, so those hardly gather. */
+    /** Every step of a move waits for the shared catalog's rows to cross. Nothing waits for the streams of a site's own. */
     private Duration leastGather() {
         StoreLimits limits = core.limits();
-        if (core.state().group() == Group.CATALOG) {
-            return limits.catalogBatchEvery();
+        if (core.isFar(site)) {
+            return core.state().group() == Group.CATALOG ? limits.catalogBatchEvery() : limits.farBatchEvery();
         }
-        return core.isFar(site) ? limits.farBatchEvery() : limits.nearBatchEvery();
+        return core.isSitesOwnCatalog() ? limits.streamSilence() : limits.nearBatchEvery();
     }
 
     /** Enough credit for the sender never to wait, if the bound allows. */
     private int pages() {
+        long cycle = roundTripNanos + core.limits().nearBatchEvery().toNanos();
         long wanted = LEAST_PAGES
-                + (core.isFar(site) ? roundTripNanos / Math.max(1, leastGather().toNanos()) : 0);
+                + (core.isFar(site) ? cycle / Math.max(1, leastGather().toNanos()) : 0);
         return (int) Math.min(core.limits().streamPages(), wanted);
     }
 
@@ -128,10 +131,12 @@ final class Subscription {
         final Holder source;
         final Map<Long, Answer<Pulled>> early = new HashMap<>();
         CompletableFuture<Void> adopted = Async.done();
+        CompletableFuture<Void> compared = Async.done();
         long expected;
         int credit;
         long heardAt = core.nanos();
-        long usefulAt = core.nanos();
+        long usefulAt;
+        boolean isUseless;
         Duration silence = core.limits().streamSilence();
         /** Pulls without an answer. While there is none, it is not the sender who is slow. */
         int unanswered;
@@ -208,8 +213,22 @@ final class Subscription {
                 appliedAt = heardAt;
             }
             Duration grace = core.limits().fetchAfter().plus(core.isFar(site) ? leastGather() : Duration.ZERO);
-            adopted = follower.apply(answer, answer.body().batch(), adopted, grace);
-            adopted.thenRun(() -> applied(answer)).exceptionally(this::fail);
+            Follower.Applying batch = follower.apply(answer, answer.body().batch(), adopted, grace);
+            adopted = batch.adopted();
+            compared = answer.body().batch().trimmed().isEmpty() ? compared : adopted;
+            // A sender that hears none of its neighbours may lack what they acknowledge, however well it streams.
+            if (!core.isFar(site)
+                    || answer.body().number() == 0
+                    || answer.body().standing().hears().contains(site)) {
+                usefulAt = heardAt;
+            }
+            isUseless = heardAt - usefulAt > silence.toNanos();
+            adopted.thenRun(this::applied).exceptionally(this::fail);
+            // A stream that stood still during a comparison would find the log trimmed again, and need the next.
+            (compared.isDone() || applying > MOST_UNADOPTED ? adopted : batch.stored()).thenRun(() -> {
+                credit--;
+                grantCredit();
+            });
             owner.heard(answer);
             Optional<List<String>> before = senderHears;
             senderHears = Optional.of(answer.body().standing().hears());
@@ -218,27 +237,17 @@ final class Subscription {
             }
         }
 
-        void applied(Answer<Pulled> answer) {
+        void applied() {
             if (isOver()) {
                 return;
             }
-            credit--;
             applying--;
             appliedAt = core.nanos();
             failures = 0;
             setFlows(true);
-            // A sender that hears none of its neighbours may lack what they acknowledge, however well its own stream
-            // flows.
-            if (!core.isFar(site)
-                    || answer.body().number() == 0
-                    || answer.body().standing().hears().contains(site)) {
-                usefulAt = core.nanos();
-            }
-            if (core.nanos() - usefulAt > silence.toNanos() && !sources.get().equals(List.of(source))) {
+            if (isUseless && !sources.get().equals(List.of(source))) {
                 turn++;
                 start();
-            } else {
-                grantCredit();
             }
         }
 

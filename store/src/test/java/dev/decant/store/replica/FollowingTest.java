@@ -174,6 +174,26 @@ class FollowingTest {
     }
 
     @Test
+    void aLogThatTurnsOverDuringAComparisonCausesNoOther() {
+        group = new TestGroup(1, 2, 1, new TinyLimits(1500));
+        group.lag = ofMillis(50);
+        group.isCut = true;
+        for (int i = 0; i < 200; i++) {
+            writeOnlyTo(0);
+        }
+        group.isCut = false;
+        for (int i = 0; i < 300; i++) {
+            writeOnlyTo(0);
+            group.loop.pass(ofMillis(200));
+        }
+        group.events.clear();
+        for (int i = 0; i < 150; i++) {
+            group.awaitEverywhere(writeOnlyTo(0), SOON);
+        }
+        assertThat(group.events).doesNotContain(Event.SHARD_COMPARED);
+    }
+
+    @Test
     void oldEntriesGoOnlyOnceEverySiteHasThem() {
         group = new TestGroup(1, 2, 3, new StoreLimits() {
             @Override
