@@ -33,3 +33,5 @@ The large export took 9.9 to 11.0 s of user CPU before, and 11.1 to 11.4 now. In
 ## What was wrong at first
 
 Of 189 other spellings of five sample files (CSV, JSON Lines, an array, a plan and a topology), one was misread: CSV with a space after each comma kept those spaces in its values. The header now decides that. A row of totals still becomes a document, as nothing tells it from data, and a title above the header is refused.
+
+Of 39 more files, tried from outside, these went wrong. A key's field was not found if its name was written with an escape from `\ud000` on, as Python writes much of Korean. In a TSV that quotes nothing, two of the values' own quotes joined three rows into one document, with exit 0. An archive or UTF-16 under a misleading name was blamed on its first record, and with `--rejects` pieces of a zip were stored. And `backup nas:backups/day1`, `\\nas\share` and an empty path all wrote locally. `nas:backups` still does, as nothing tells it from a file that is named after a table.

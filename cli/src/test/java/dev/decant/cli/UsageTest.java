@@ -29,6 +29,10 @@ class UsageTest {
             backup s3://bucket/day1                               | only local paths
             backup S3:/bucket                                     | only local paths
             backup me@vault:day1                                  | only local paths
+            backup vault:backups/day1                             | only local paths
+            backup vault:                                         | only local paths
+            backup \\\\vault\\share                               | only local paths
+            deploy render t.yaml --out=                           | the path is empty
             backup ~/day1                                         | write $HOME
             restore gs://bucket/day1                              | only local paths
             doc export reviews file:///tmp/out.jsonl              | only local paths

@@ -106,12 +106,22 @@ final class CsvRecords implements Records {
     private List<String> cellsOf(RawRecord row) throws IOException {
         String text = row.text();
         Optional<List<String>> cells = cellsOf(text);
+        if (readsAsSeveralRows(text)) {
+            throw row.bad("has a quote that joins several whole rows. If it is part of a value, quote that value");
+        }
         if (cells.isPresent()) {
             return cells.get();
         }
         BadRecord bad = row.bad("has a quote that is not closed, or not doubled inside a quoted value");
         // That quote may have swallowed other rows, and half of one.
         throw text.lines().count() > 1 ? ExitCode.FAILED.because(bad.getMessage()) : bad;
+    }
+
+    /** Many programs write tabs between values and quote nothing, so two of the values' own quotes may pair up. */
+    private boolean readsAsSeveralRows(String row) {
+        return dialect.getColumnSeparator() == '\t'
+                && row.lines().count() > 1
+                && row.lines().allMatch(line -> line.split("\t", -1).length == columns.size());
     }
 
     /** Empty if its quotes are wrong. */

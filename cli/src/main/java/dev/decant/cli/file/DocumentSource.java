@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The documents of a file to import, or of a part of a backup. */
 public final class DocumentSource implements AutoCloseable {
+    private static final int SIGNATURE_BYTES = 8;
+
     public enum Format {
         JSON,
         CSV
@@ -42,6 +44,7 @@ public final class DocumentSource implements AutoCloseable {
             var in = new RecordBuffer(bytes);
             RecordLayout layout = key == null ? new RecordLayout.Entry(false) : RecordLayout.Bare.keyedBy(key);
             boolean isCsv = (format == null ? formatOf(FileName.of(file), in) : format) == Format.CSV;
+            requireText(in);
             return new DocumentSource(bytes, isCsv ? csv(in, layout) : new JsonRecords(in), layout, rejects);
         } catch (RuntimeException e) {
             bytes.close();
@@ -63,6 +66,15 @@ public final class DocumentSource implements AutoCloseable {
                     + ". Give it JSON, JSON Lines or CSV, or gzip of those");
         }
         return name.isCsv() && in.at(0) != RecordBuffer.END ? Format.CSV : Format.JSON;
+    }
+
+    /** Or the message would blame a record, and with rejects the readable pieces of an archive would be stored. */
+    private static void requireText(RecordBuffer in) {
+        for (int at = 0; at < SIGNATURE_BYTES && !RecordBuffer.isLineEnd(in.at(at)); at++) {
+            if (in.at(at) < '\t') {
+                throw in.broken("is not text in UTF-8. Unpack an archive first, or save UTF-16 as UTF-8");
+            }
+        }
     }
 
     private static Records csv(RecordBuffer in, RecordLayout layout) throws IOException {

@@ -13,8 +13,11 @@ record Field(String name, JsonToken kind, String source, int from, int to) {
         List<Field> fields = new ArrayList<>();
         try (JsonParser parser = JsonText.PARSERS.createParser(JsonText.withoutEscapedSurrogates(json))) {
             boolean hasFields = parser.nextToken().isStructStart();
-            while (hasFields && !parser.nextValue().isStructEnd()) {
-                String name = parser.currentName() == null ? String.valueOf(fields.size()) : parser.currentName();
+            while (hasFields && !parser.nextToken().isStructEnd()) {
+                String name = String.valueOf(fields.size());
+                if (parser.hasToken(JsonToken.FIELD_NAME)) {
+                    name = nameIn(json, parser);
+                }
                 JsonToken kind = parser.currentToken();
                 int from = (int) parser.currentTokenLocation().getCharOffset();
                 parser.skipChildren().finishToken();
@@ -25,13 +28,26 @@ record Field(String name, JsonToken kind, String source, int from, int to) {
         return fields;
     }
 
+    /** Moves on to the value. Where the parser was shown other escapes, the name is read again from the real text. */
+    private static String nameIn(String json, JsonParser parser) throws IOException {
+        String shown = parser.currentName();
+        int from = (int) parser.currentTokenLocation().getCharOffset();
+        parser.nextToken();
+        int to = (int) parser.currentTokenLocation().getCharOffset();
+        return json.startsWith(shown, from + 1) ? shown : textOf(json.substring(from, to));
+    }
+
     String json() {
         return source.substring(from, to);
     }
 
     /** Of a string or a number. */
     String text() throws IOException {
-        try (JsonParser parser = JsonText.PARSERS.createParser(json())) {
+        return textOf(json());
+    }
+
+    private static String textOf(String json) throws IOException {
+        try (JsonParser parser = JsonText.PARSERS.createParser(json)) {
             parser.nextToken();
             return parser.getText();
         }

@@ -2,6 +2,7 @@ package dev.decant.cli.file;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,6 +102,8 @@ class DocumentSourceTest {
             /_id/$oid | {'_id':{'$oid':'7'}}
             _id       | {'_id':{'$numberLong':'7'}}
             /a/1/b~1c | {'a':[{'b/c':6},{'b/c':7}]}
+            번호      | {'\\ubc88\\ue638':6, '\\ubc88\\ud638' : 7}
+            /🍷/0     | {'\\uD83C\\uDF77':[7]}
             a/~é      | {'a/~\\u00e9':7}
             """)
     void aKeyIsAFieldOrAPointer(String key, String json) throws IOException {
@@ -185,6 +188,21 @@ class DocumentSourceTest {
         assertStops("in.csv", bytes("id,t,t\n"), "\"t\" twice");
         assertStops("in.csv", bytes("id,t\na,'open\nb,c\n"), "line 2 has a quote");
         assertStops("in.csv", bytes("id,t\na,'open\nb,'c'\n"), "line 2 has a quote");
+    }
+
+    @Test
+    void noPieceOfAFileThatIsNotTextIsImported() throws IOException {
+        assertStops("in", A.getBytes(UTF_16LE), "not text");
+        assertStops("in.csv", "id,t\n".getBytes(UTF_16LE), "not text");
+        assertStops("in", bytes("PK\3\4in.jsonl" + A + "\n" + B), "not text");
+        assertStops("in.gz", gzip(gzip(bytes(A))), "not text");
+    }
+
+    @Test
+    void twoValuesOwnQuotesSwallowNoRowsBetweenTabs() throws IOException {
+        assertThatThrownBy(() -> read("in.tsv", bytes("id\tt\na\t'Tis\nb\tplain\nc\t5'\n"), "id"))
+                .hasMessageStartingWith("line 2 has a quote");
+        assertThat(read("in.tsv", bytes("id\tt\na\t'two\nlines'\n"), "id")).hasSize(1);
     }
 
     @Test
