@@ -6,7 +6,7 @@
 
 **A batch** weighs each move as 2.5 MB, as the estimate of its duration does. With one table of 4 MB moved and nine tiny ones left it shows 23%. The lesser of the two shares, of bytes and of tables, was not chosen: a batch of one large table would show 0% to its end.
 
-**The rate still covers both passes**, so a table moves at half of it. To charge each pass half would let a copy send twice what the operator allowed, and to leave the comparison free would lift the limit from reads that load the nodes. Neither was built. The option's help now says so.
+**The rate still covers both passes**, so a table moves at half of it. To charge each pass half would let a copy send twice what the operator allowed, and to leave the comparison free would lift the limit from reads that load the nodes. Neither was built. [1433](1433-a-rate-is-how-fast-tables-move.md) reversed this.
 
 **`waitingFor`** names the retention after a promotion, as the runbook says, while the API's page suggested that it would be null by then. Programs already read that text, so it stays, and the new `promotedEverywhere` answers what they wanted to know.
 

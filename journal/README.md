@@ -602,3 +602,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1431](1431-progress-counted-half-of-the-work.md) Progress counted half of the work.
 - [1432](1432-one-jackson-and-one-netty.md) One Jackson and one Netty, and a GET that was sent twice.
 - [1450](1450-all-tests-side-by-side.md) All tests side by side.
+- [1433](1433-a-rate-is-how-fast-tables-move.md) A rate is how fast tables move.

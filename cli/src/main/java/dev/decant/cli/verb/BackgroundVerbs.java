@@ -41,8 +41,7 @@ public final class BackgroundVerbs {
             @Option(
                             names = "--max-rate",
                             paramLabel = "RATE",
-                            description =
-                                    "Such as 50MB/s. A table is copied and then compared, so it moves at half of this.")
+                            description = "Such as 50MB/s. Tables move at most this fast, all together.")
                     @Nullable
                     String most,
             @Option(names = "--finish-within", description = "Set the least rate to what the running batches need.")

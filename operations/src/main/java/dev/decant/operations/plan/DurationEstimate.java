@@ -9,14 +9,11 @@ public final class DurationEstimate {
     private static final double MOVES_PER_SECOND = 20;
     private static final double LEAST_SECONDS = 2;
 
-    /** A move goes over its table twice, to load and to compare, and the cap covers both. */
-    private static final int PASSES = 2;
-
     private DurationEstimate() {}
 
     /** The rate, as operators set it, that moves so many bytes in the time, with a fifth of it to spare. */
     public static long rateToMove(long bytes, Duration time) {
-        return Math.max(1, (long) (1.25 * PASSES * bytes / time.toSeconds()));
+        return Math.max(1, (long) (1.25 * bytes / time.toSeconds()));
     }
 
     /** Moves and bytes in one measure, by the time that each takes. */
@@ -25,8 +22,7 @@ public final class DurationEstimate {
     }
 
     public static double seconds(int moves, long bytes, Optional<Long> cap) {
-        double rate =
-                Math.min(BYTES_PER_SECOND, cap.map(it -> (double) it / PASSES).orElse(BYTES_PER_SECOND));
+        double rate = Math.min(BYTES_PER_SECOND, cap.map(Long::doubleValue).orElse(BYTES_PER_SECOND));
         return moves == 0 ? 0 : LEAST_SECONDS + moves / MOVES_PER_SECOND + bytes / rate;
     }
 }

@@ -1,0 +1,69 @@
+package dev.decant.mover.pacing;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.protocol.lease.HeartbeatTable;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
+import java.util.List;
+
+/**
+ * This mover's part of a rate that an operator has set for the site. The movers that have work divide it equally. Only
+ * such a mover asks for its part, so asking is what tells the others, and without a rate nothing is written.
+ */
+public final class RateShare {
+    /** An operator counts a table's bytes once. A move goes over them to load them, and again to compare. */
+    private static final int PASSES = 2;
+
+    private final Ports ports;
+    private final Limits limits;
+    private final MoverMembership membership;
+    private final String run;
+    private final HeartbeatTable busyRuns;
+    private long counter;
+    private boolean hasJustTold;
+    private int busyMovers;
+    private long countedAt;
+
+    public RateShare(Ports ports, Limits limits, MoverMembership membership, String run) {
+        this.ports = ports;
+        this.limits = limits;
+        this.membership = membership;
+        this.run = run;
+        this.busyRuns = new HeartbeatTable(ports, limits, MetadataPartition.ofSite("busy-movers"));
+    }
+
+    /** How many bytes a second this mover's passes may go over, if the site's tables are to move at that rate. */
+    public long of(long siteRate) {
+        tellOthers();
+        boolean isCounted = busyMovers > 0
+                && ports.loop().nanos() - countedAt < limits.moverSilence().toNanos();
+        return Math.max(1, (long) ((double) PASSES * siteRate / (isCounted ? busyMovers : membership.size())));
+    }
+
+    private void tellOthers() {
+        if (hasJustTold) {
+            return;
+        }
+        hasJustTold = true;
+        Async.call(() -> busyRuns.write(run, ++counter, new byte[1]))
+                .thenCompose(written -> busyRuns.read())
+                .thenCompose(seen -> {
+                    count(seen);
+                    return busyRuns.eraseDead(seen);
+                })
+                .whenComplete((erased, failure) -> ports.loop().after(limits.heartbeat(), () -> hasJustTold = false));
+    }
+
+    private void count(List<HeartbeatTable.Seen> seen) {
+        long others = seen.stream()
+                .filter(it -> it.still().compareTo(limits.moverSilence()) < 0)
+                .map(it -> HeartbeatTable.nameOf(it.row().key()))
+                .filter(name -> !name.equals(HeartbeatTable.nameOf(run)))
+                .distinct()
+                .count();
+        busyMovers = (int) Math.min(membership.size(), 1 + others);
+        countedAt = ports.loop().nanos();
+    }
+}

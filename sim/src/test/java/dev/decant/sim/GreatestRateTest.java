@@ -1,0 +1,84 @@
+package dev.decant.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.pacing.BackgroundLimits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
+import dev.decant.sim.nodes.OwnStore;
+import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Under an operator's greatest rate, tables take their bytes divided by that rate, in simulated time. */
+class GreatestRateTest {
+    private static final List<String> SITES = List.of("east", "west");
+    private static final byte[] DOCUMENT = ("{\"text\":\"" + "x".repeat(20_000) + "\"}").getBytes(UTF_8);
+    private static final int DOCUMENTS = 600;
+    private static final long RATE = 150_000;
+
+    private World world;
+    private Deployment deployment;
+
+    @ParameterizedTest
+    @CsvSource({"false, 3, 1", "false, 3, 4", "true, 3, 1", "true, 3, 4"})
+    void holdsHoweverManyMoversHaveWork(boolean isOwnStore, int movers, int tables) {
+        world = isOwnStore
+                ? new World(1, SITES, OwnStore.Shape.of(3, StoreLimits.STANDARD))
+                : new World(1, SITES, Map.of("hot", true, "cold", true));
+        if (isOwnStore) {
+            world.found();
+        }
+        deployment = new Deployment(world, new Deployment.Shape(1, movers, Duration.ofSeconds(10), Limits.STANDARD));
+        world.runFor(Duration.ofSeconds(15));
+        List<String> names = IntStream.range(0, tables).mapToObj(n -> "t" + n).toList();
+        names.forEach(name -> createWith(name, DOCUMENTS / tables));
+        var limits = new BackgroundLimits(Optional.empty(), Optional.of(RATE), Optional.empty());
+        ask(server -> server.background().set(limits));
+        world.runFor(Duration.ofSeconds(5));
+
+        var toCold = new MoveRequest(
+                Optional.of("cold"), Optional.empty(), Order.Terms.retaining(Duration.ofHours(1)), Optional.empty());
+        names.forEach(name -> ask(server -> server.moves().start(TableRef.named(name), toCold, "test")));
+        double expected = (double) DOCUMENTS * DOCUMENT.length / RATE;
+        int seconds = 0;
+        for (; seconds < 10 * expected && !names.stream().allMatch(this::isPromoted); seconds++) {
+            world.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(seconds / expected).isBetween(0.9, 1.2);
+    }
+
+    private void createWith(String table, int documents) {
+        ask(server -> server.tables().create(table, "hot", 4, Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(5));
+        List<Key> keys =
+                IntStream.range(0, documents).mapToObj(n -> Key.of("" + n)).toList();
+        ask(server -> Async.forEach(keys, 16, key -> server.documents().put(TableRef.named(table), key, DOCUMENT)));
+    }
+
+    private boolean isPromoted(String table) {
+        return ask(server -> server.tables().describe(table))
+                .move()
+                .filter(MoveStatus::promotedEverywhere)
+                .isPresent();
+    }
+
+    private <T> T ask(Function<ServerRole, CompletableFuture<T>> call) {
+        return world.await(deployment.servers().get(0).ask(call));
+    }
+}
