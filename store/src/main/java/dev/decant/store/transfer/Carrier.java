@@ -30,13 +30,15 @@ final class Carrier {
 
     private final Workbench bench;
     private final LocalReplica run;
+    private final PieceReceiver fills;
 
     /** By this replica's shard, and then by the keeper's. One that is lost costs only time. */
     private final Map<Shard, Map<Shard, Receipt>> receipts = new HashMap<>();
 
     private final Map<Shard, CompletableFuture<Outcome>> purging = new HashMap<>();
 
-    Carrier(Workbench bench) {
+    Carrier(Workbench bench, PieceReceiver fills) {
+        this.fills = fills;
         this.bench = bench;
         this.run = bench.run();
     }
@@ -58,6 +60,7 @@ final class Carrier {
                             : CompletableFuture.completedFuture(Outcome.DONE))
                     .thenCompose(carried -> run.purge(shard).thenApply(purged -> {
                         receipts.remove(shard);
+                        fills.forget(shard);
                         return carried;
                     }));
             purging.put(shard, purge);
@@ -142,17 +145,19 @@ final class Carrier {
         });
     }
 
-    /** Whether the keeper has the shard's unlogged rows. A fill that was cut short has left no lineage, and no table's name. */
-    private static boolean isAccountedFor(ShardRecord shard, HashRange range, Lineage kept) {
-        return (!shard.table().isEmpty() && kept.covers(shard.lineage().within(range)))
-                || !Safeguard.CARRY_CHECKS_FILLS.holds();
-    }
-
     /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */
     private CompletableFuture<Void> requireStillKept(Shard keeper, LogVector keeperHad) {
         return bench.marks()
                 .covering(keeper, keeperHad, bench.limits().callTimeout())
                 .thenAccept(quorum -> {});
+    }
+
+    /** Whether the keeper has the shard's unlogged rows. */
+    private boolean isAccountedFor(ShardRecord shard, HashRange range, Lineage kept) {
+        return fills.originOf(shard)
+                        .filter(origin -> kept.covers(origin.within(range)))
+                        .isPresent()
+                || !Safeguard.CARRY_CHECKS_FILLS.holds();
     }
 
     /** The next carry may be from a neighbour, and each of them carries before it is purged. */

@@ -42,13 +42,28 @@ final class PieceReceiver {
     private final LocalReplica run;
     private final Map<Shard, Verified> verified = new HashMap<>();
 
+    /** For the shards that were never filled, the origins of this run's loads. Empty if an earlier run may have loaded too. */
+    private final Map<Shard, Optional<Lineage>> origins = new HashMap<>();
+
     PieceReceiver(Workbench bench) {
         this.bench = bench;
         this.run = bench.run();
+        run.shards().stream()
+                .filter(it -> it.table().isEmpty() && it.state() != ShardState.PURGED)
+                .forEach(it -> origins.put(it.shard(), Optional.empty()));
     }
 
+    /** Whoever covers this has all of the shard's unlogged rows. Only a whole fill leaves a lineage, and the table's name. */
+    Optional<Lineage> originOf(ShardRecord shard) {
+        return shard.table().isEmpty()
+                ? origins.getOrDefault(shard.shard(), Optional.of(Lineage.NONE))
+                : Optional.of(shard.lineage());
+    }
+
+    /** Only once the shard is purged. */
     void forget(Shard shard) {
         verified.remove(shard);
+        origins.remove(shard);
     }
 
     /** A filled shard takes no more unlogged rows, so its lineage accounts for all that it has. A purge rests on that. */
@@ -62,6 +77,7 @@ final class PieceReceiver {
                 .sum();
         requireRoom(bytes);
         load.logged().forEach(row -> Pages.requireIntact(load.shard(), row));
+        origins.put(load.shard(), originOf(run.shard(load.shard())).map(load.origin()::raise));
         CompletableFuture<Void> stored =
                 CompletableFuture.allOf(storeUnlogged(load), write(load.shard(), load.logged()));
         verified.put(

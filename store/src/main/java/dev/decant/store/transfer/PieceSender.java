@@ -101,7 +101,9 @@ final class PieceSender {
                         byLogged.getOrDefault(false, List.of()),
                         byLogged.getOrDefault(true, List.of()),
                         send.pace(),
-                        rest.endingAt(size.end())),
+                        rest.endingAt(size.end()),
+                        lineageAt(baseline.vector(), snapshot, send)
+                                .within(send.from().range())),
                 size);
     }
 
@@ -139,11 +141,16 @@ final class PieceSender {
         });
         leaves.add(new Leaf(size.end(), leaf.digest));
         ShardRecord shard = snapshot.shard(send.from());
-        // Within one storage the receiver's own vector says what it has of the logs.
-        Lineage lineage = send.from().equals(send.to().shard()) ? shard.lineage() : shard.mark(snapshot.vector());
+        Lineage lineage = lineageAt(snapshot.vector(), snapshot, send);
         Source source = new Source(bench.run().self(), run, send.from(), shard.table());
         return new Piece<>(
                 new Verify(send.to().shard(), source, rest.endingAt(size.end()), leaves, lineage, send.pace()), size);
+    }
+
+    /** Within one storage the receiver's own vector says what it has of the logs. */
+    private static Lineage lineageAt(LogVector vector, ReplicaSnapshot snapshot, Send send) {
+        ShardRecord shard = snapshot.shard(send.from());
+        return send.from().equals(send.to().shard()) ? shard.lineage() : shard.mark(vector);
     }
 
     private Outcome scan(ReplicaSnapshot snapshot, Send send, HashRange rest, Consumer<Row> visitor) {

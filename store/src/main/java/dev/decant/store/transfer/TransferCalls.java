@@ -129,13 +129,15 @@ public final class TransferCalls {
         }
     }
 
+    /** @param origin whoever covers it has all of the unlogged rows */
     public record Load(
             @Tag(1) Shard shard,
             @Tag(2) long run,
             @Tag(3) List<Row> unlogged,
             @Tag(4) List<Row> logged,
             @Tag(5) Optional<WorkPriority> pace,
-            @Tag(6) HashRange range) {}
+            @Tag(6) HashRange range,
+            @Tag(7) Lineage origin) {}
 
     /** The digest of the rows from the end of the leaf before up to, and without, this hash. */
     public record Leaf(@Tag(1) long end, @Tag(2) long digest) {}

@@ -74,17 +74,14 @@ public final class Transfers implements ShardCopier {
         Workbench bench = benchOf(run);
         PieceSender sender = new PieceSender(bench, deliveries);
         PieceReceiver receiver = new PieceReceiver(bench);
-        Carrier carrier = new Carrier(bench);
+        Carrier carrier = new Carrier(bench, receiver);
         ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
         desk.on(TransferCalls.SEND, sender::send);
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
         desk.on(TransferCalls.VERIFY, receiver::verify);
         desk.on(TransferCalls.REOPEN, (open, wanted) -> receiver.reopen(open));
         desk.on(TransferCalls.CARRY, carrier::carry);
-        desk.on(
-                TransferCalls.PURGE,
-                (purge, wanted) ->
-                        carrier.purge(purge, wanted).whenComplete((outcome, failure) -> receiver.forget(purge.from())));
+        desk.on(TransferCalls.PURGE, carrier::purge);
         // Clients wait for it.
         desk.on(
                 TransferCalls.RESTORE,
