@@ -252,11 +252,12 @@ public final class GroupTidier {
         if (keeper.isEmpty()
                 || Stream.concat(keeper.stream(), live.stream())
                         .anyMatch(it -> it.id().equals(id))) {
-            // Half of a retired site's last write may be in a live mirror alone, which a cancel would leave behind.
-            Optional<Storage> other = keeper.filter(it -> !it.id().equals(id) && wasLiveInRetiredSite(incarnation, id));
+            // A retired site's last write may be in just one live copy, which may die before the move ends.
+            List<Storage> others = live.stream()
+                    .filter(it -> !it.id().equals(id) && hasLostSite(incarnation))
+                    .toList();
             // A row may reach a source between the last carry and the switch.
-            return other.map(it -> copies.carryLate(holder, held.shard(), table, it))
-                    .orElseGet(Async::done)
+            return Async.forEach(others, 1, it -> copies.carryLate(holder, held.shard(), table, it))
                     .thenApply(carried -> live.size() == 1);
         }
         boolean isPurged =
@@ -271,13 +272,9 @@ public final class GroupTidier {
                         carried -> isPurged ? purge(holder, held, keeper) : CompletableFuture.completedFuture(true));
     }
 
-    /** No site mirrors before all have filled, so a move that began after the retirement never was. */
-    private boolean wasLiveInRetiredSite(TableIncarnation incarnation, String storage) {
+    /** Whether a retired site took part in any of the orders. */
+    private boolean hasLostSite(TableIncarnation incarnation) {
         return incarnation.orders().stream()
-                .filter(it -> it.order()
-                        .target()
-                        .filter(target -> target.id().equals(storage))
-                        .isPresent())
                 .flatMap(it -> it.confirmations().stream())
                 .anyMatch(it -> settings.retiredSites().contains(it.site()));
     }

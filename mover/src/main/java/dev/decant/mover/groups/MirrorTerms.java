@@ -11,6 +11,7 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.store.format.Shard;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,9 +47,9 @@ record MirrorTerms(Ports ports, Replicas replicas, Order order, List<Storage> so
 
     CompletableFuture<Boolean> areKept() {
         return MetadataReads.line(ports, partition(), key())
-                .thenApply(row -> row.map(
-                                it -> Set.copyOf(RecordCodec.read(it.value(), in -> in.list(RecordCodec.In::number))))
-                        .orElse(Set.of()))
+                .thenApply(row -> row.<Set<Long>>map(it ->
+                                new HashSet<>(RecordCodec.read(it.value(), in -> in.list(RecordCodec.In::number))))
+                        .orElseGet(HashSet::new))
                 .thenCompose(ties -> Async.map(
                                 Shard.allOf(order.target().orElseThrow()),
                                 shard -> replicas.marks().ofFilled(replicas.site(), shard))
