@@ -603,3 +603,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1432](1432-one-jackson-and-one-netty.md) One Jackson and one Netty, and a GET that was sent twice.
 - [1450](1450-all-tests-side-by-side.md) All tests side by side.
 - [1433](1433-a-rate-is-how-fast-tables-move.md) A rate is how fast tables move.
+- [1500](1500-a-fill-in-two-passes.md) A fill in two passes: snapshots, lineages, and what a move costs.
+- [1501](1501-the-steps-on-groups.md) The steps on groups: a source that lags or dies, creations, and purges.
+- [1502](1502-agreement-as-an-age.md) Agreement as an age, and a repair as a barrier.
