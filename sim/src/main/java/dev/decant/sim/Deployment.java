@@ -80,6 +80,7 @@ public final class Deployment {
     /** The sites that go on. If two sides have retired each other, those of the first. */
     public List<String> remainingSites() {
         return servers.stream()
+                .filter(server -> !world.backend().isAbandoned(server.site()))
                 .map(server -> server.role().sites())
                 .filter(sites -> !sites.isRetiredHere())
                 .findFirst()

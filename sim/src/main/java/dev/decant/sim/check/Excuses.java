@@ -10,7 +10,6 @@ import dev.decant.sim.World;
 import dev.decant.sim.nodes.Trio;
 import dev.decant.sim.nodes.Trios;
 import dev.decant.sim.store.Call;
-import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,7 +45,7 @@ final class Excuses implements Trios.Listener {
 
     @Override
     public void isBeyondTheLimit(Trio trio) {
-        if (trio.group() == Group.CATALOG && world.backend().isFenced(trio.site())) {
+        if (world.backend().isAbandoned(trio.site())) {
             checker.tables().forEach(table -> checker.history(table).release(trio.site()));
         }
         for (Storage storage : world.backend().storages()) {

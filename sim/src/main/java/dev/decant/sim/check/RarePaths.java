@@ -10,9 +10,13 @@ import java.util.stream.Stream;
 
 /** What a long campaign must reach at least once: every event that is not left out here. */
 public final class RarePaths {
-    /** Bugs, and damage, which is left to the stories as it stops a move until an operator acts. */
-    private static final Set<Event> NOT_DRAWN =
-            Set.of(Event.INVARIANT_BROKEN, Event.FACT_UNREADABLE, Event.CORRUPT_ROW, Event.REPLICAS_DIFFERED);
+    /** Bugs, and what is left to stories: damage stops a move until an operator acts, and few runs race a file with a write. */
+    private static final Set<Event> NOT_DRAWN = Set.of(
+            Event.INVARIANT_BROKEN,
+            Event.FACT_UNREADABLE,
+            Event.CORRUPT_ROW,
+            Event.REPLICAS_DIFFERED,
+            Event.FILE_BUILT_AGAIN);
 
     private static final Set<Event> ONLY_ON_CASSANDRA = Set.of(
             Event.BULK_FELL_BACK,
@@ -28,7 +32,6 @@ public final class RarePaths {
             Event.STREAM_BEGUN_ANEW,
             Event.SHARD_COMPARED,
             Event.FILL_COPIED,
-            Event.FILE_BUILT_AGAIN,
             Event.REPLICA_CLONED,
             Event.DISK_FAILED,
             Event.REPLICA_SET_ASIDE,

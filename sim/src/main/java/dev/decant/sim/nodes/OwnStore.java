@@ -258,6 +258,11 @@ public final class OwnStore extends Backend {
         return fenced.contains(sites.get(site));
     }
 
+    @Override
+    public boolean isAbandoned(int site) {
+        return trios.isAbandoned(site);
+    }
+
     /** A fence counts from when any disk has it. Says whether this one was news. */
     boolean fenceSeen(Charter.Fence fence) {
         return fenced.addAll(fence.sites());

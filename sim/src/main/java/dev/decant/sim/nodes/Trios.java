@@ -56,6 +56,7 @@ public final class Trios implements Drive.Watcher {
     private final Map<Folder, Member> members = new HashMap<>();
     private final Map<SimulatedNode, Set<Member>> joining = new HashMap<>();
     private final Set<ReplicaId> admittedByWord = new HashSet<>();
+    private final Set<Integer> abandoned = new HashSet<>();
     private final List<Listener> listeners = new ArrayList<>();
 
     Trios(OwnStore store) {
@@ -85,6 +86,10 @@ public final class Trios implements Drive.Watcher {
                 .flatMap(it -> it.durable(shard, key).stream());
         return Stream.concat(broken.onAnyDisk(shard, key).map(Row::version).stream(), elsewhere)
                 .max(Comparator.naturalOrder());
+    }
+
+    boolean isAbandoned(int site) {
+        return abandoned.contains(site);
     }
 
     /** By an operator's word this holder stands for its seat, so what only the earlier ones had counts as lost. */
@@ -144,7 +149,9 @@ public final class Trios implements Drive.Watcher {
     @Override
     public void thrownAway(Folder folder, DiskImage before) {
         Member member = requireNonNull(members.get(folder));
-        before.shards().forEach(had -> listeners.forEach(it -> it.erased(member, had.shard(), before)));
+        before.shards().stream()
+                .filter(had -> !Group.isCatalog(had.shard().group()))
+                .forEach(had -> listeners.forEach(it -> it.erased(member, had.shard(), before)));
     }
 
     @Override
@@ -195,6 +202,9 @@ public final class Trios implements Drive.Watcher {
     private void excuse() {
         for (Trio trio : all()) {
             if (trio.isBroken()) {
+                if (trio.group() == Group.CATALOG && store.isFenced(trio.site())) {
+                    abandoned.add(trio.site());
+                }
 
                 listeners.forEach(it -> it.isBeyondTheLimit(trio));
             }

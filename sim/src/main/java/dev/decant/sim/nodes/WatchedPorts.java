@@ -160,8 +160,7 @@ record WatchedPorts(OwnStore store, Machine machine, SimulatedNetwork.Endpoint e
                     case HELD ->
                         cue(go -> store.timeline().after(PROMPT_NANOS, go)).thenCompose(awake -> make.get());
                     case PARKED -> cue(store::park).thenCompose(released -> make.get());
-                    case ANSWER_PARKED ->
-                        make.get().thenCompose(answer -> cue(store::park).thenApply(released -> answer));
+                    case ANSWER_PARKED -> make.get().thenCombine(cue(store::park), (answer, released) -> answer);
                     case REFUSED -> failedAfter(Async.done());
                     case UNANSWERED -> failedAfter(make.get());
                     case GHOST -> failedAfter(tampered(make, this::haunt));

@@ -71,6 +71,11 @@ public abstract class Backend {
     /** Whether any site has fenced this one, on any ring. */
     public abstract boolean isFenced(int site);
 
+    /** Whether it was fenced while it had no catalog, and so has nobody to get one from. It then owes nothing, and knows nothing. */
+    public boolean isAbandoned(int site) {
+        return false;
+    }
+
     /** Whether what the first site sends is lost. The other direction is a link of its own. */
     public abstract void setCut(int from, int to, boolean isCut);
 
