@@ -14,6 +14,8 @@ The time to the promotion over N / rate, in the simulator: two sites, 12 MB at 1
 | 3, 1 | 5.62 | 0.95 | 6.01 | 1.01 |
 | 3, 4 | 2.79 | 0.94 | 3.01 | 1.04 |
 
+On real nodes, one run each, 20 MB took 20 s at 1 MB/s on Cassandra with one mover, and 41.5 s at 0.5 MB/s on the own store with two sites of two movers.
+
 **Options that lost,** by reasoning and without being built.
 
 - A comparison that is free. Its reads would then have no limit but the nodes' budgets, and half of the progress would pass in a moment.
