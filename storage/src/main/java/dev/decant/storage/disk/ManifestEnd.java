@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.zip.CRC32C;
@@ -26,6 +28,24 @@ record ManifestEnd(long number, long length) {
             throw Failures.damaged(folder.resolve("CURRENT") + " names no MANIFEST");
         }
         return new ManifestEnd(Long.parseLong(name.substring(PREFIX.length())), Files.size(folder.resolve(name)));
+    }
+
+    /** It may end in a compaction's record that is not synced yet, and a loss of power would then look like damage. */
+    static ManifestEnd syncedIn(Path folder) throws IOException {
+        try {
+            return measureAndSync(folder);
+        } catch (NoSuchFileException replaced) {
+            // A compaction may just have begun a new one, and deleted the last.
+            return measureAndSync(folder);
+        }
+    }
+
+    private static ManifestEnd measureAndSync(Path folder) throws IOException {
+        ManifestEnd end = of(folder);
+        try (FileChannel file = FileChannel.open(end.fileIn(folder))) {
+            file.force(false);
+        }
+        return end;
     }
 
     static ManifestEnd unpack(long word) {
@@ -50,10 +70,13 @@ record ManifestEnd(long number, long length) {
         return number > other.number || (number == other.number && length >= other.length);
     }
 
+    private Path fileIn(Path folder) {
+        return folder.resolve(String.format(Locale.ROOT, "%s%06d", PREFIX, number));
+    }
+
     /** Where the first record begins that is cut or damaged, or else the file's length. */
     private long wholeBytes(Path folder) throws IOException {
-        try (InputStream in =
-                Files.newInputStream(folder.resolve(String.format(Locale.ROOT, "%s%06d", PREFIX, number)))) {
+        try (InputStream in = Files.newInputStream(fileIn(folder))) {
             for (long start = 0; ; start += BLOCK_BYTES) {
                 int whole =
                         wholeBytes(ByteBuffer.wrap(in.readNBytes(BLOCK_BYTES)).order(ByteOrder.LITTLE_ENDIAN));

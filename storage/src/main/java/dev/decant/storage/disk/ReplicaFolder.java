@@ -47,11 +47,13 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
 
     /** An opening writes a new MANIFEST from what it could read. So what was found is kept until it has been judged. */
     private ManifestEnd manifestBeforeOpening() throws IOException {
-        Optional<byte[]> kept = CheckedFile.read(path.resolve(OPENING));
-        if (kept.isPresent()) {
-            return ManifestEnd.unpack(ByteBuffer.wrap(kept.get()).getLong());
-        }
         ManifestEnd found = ManifestEnd.readableIn(path);
+        Optional<ManifestEnd> earlier = CheckedFile.read(path.resolve(OPENING))
+                .map(kept -> ManifestEnd.unpack(ByteBuffer.wrap(kept).getLong()))
+                .filter(found::reaches);
+        if (earlier.isPresent()) {
+            return earlier.get();
+        }
         CheckedFile.write(
                 path.resolve(OPENING),
                 ByteBuffer.allocate(Long.BYTES).putLong(found.pack()).array());

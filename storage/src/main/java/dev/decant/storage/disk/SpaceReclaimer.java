@@ -133,6 +133,8 @@ final class SpaceReclaimer {
             return;
         }
         ColumnFamilyHandle handle = database.handle(column);
+        // Else a lost log would undo the deletion, and all that came with it, but not bring the rows back.
+        database.flush();
         // The files are unlinked by this thread, afterwards, so that writers do not wait for that.
         database.run(RocksDB::disableFileDeletions);
         writer.alone(rocks -> {

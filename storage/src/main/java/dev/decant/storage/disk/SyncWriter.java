@@ -134,7 +134,7 @@ final class SyncWriter {
         try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
             options.setMoveFiles(true).setAllowBlockingFlush(false).setWriteGlobalSeqno(false);
             rocks.ingestExternalFile(database.handle(Column.ROWS), files, options);
-            tally = new Tally(tally.sum(), ManifestEnd.of(database.folder()));
+            tally = new Tally(tally.sum(), ManifestEnd.syncedIn(database.folder()));
             proof.count(tally.lastIngest());
             end(ingest);
             return true;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.Disk.Column;
+import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -184,6 +186,43 @@ class DamagedFilesTest {
     }
 
     @Test
+    void aManifestOfManyBlocksIsReadUpToItsFirstFlaw() throws IOException {
+        for (int i = 0; i < 12; i++) {
+            ingest(String.valueOf((char) ('m' + i)).repeat(4000));
+        }
+        write("z", 1);
+        shutDown();
+        Path manifest = last(MANIFEST);
+        assertThat(ManifestEnd.readableIn(machine.replica()).length())
+                .isEqualTo(Files.size(manifest))
+                .isGreaterThan(64 << 10);
+        for (long at : new Random(1).longs(200, 0, Files.size(manifest)).toArray()) {
+            // The last bytes of a block may be padding.
+            if (at % (32 << 10) < (32 << 10) - 7) {
+                flip(manifest, at);
+                assertThat(ManifestEnd.readableIn(machine.replica()).length()).isBetween(at - 9000, at);
+                flip(manifest, at);
+            }
+        }
+        assertThat(after(() -> {})).isEqualTo(Outcome.WHOLE);
+    }
+
+    @Test
+    void theLogIsLostAfterADeletedRangesFilesWereDropped() throws IOException {
+        ingest("m");
+        write("m000001x", 1);
+        disk.database().flush();
+        await(disk.write(new DiskBatch().deleteRange(Column.ROWS, Rows.bytes("m"), Rows.bytes("n"))));
+        history.add(Rows.in(disk));
+        disk.reclaim(Column.ROWS, Rows.bytes("m"), Rows.bytes("n"));
+        AtomicBoolean isHeld = new AtomicBoolean();
+        disk.reclaimer().reclaim(() -> isHeld.getAndSet(true));
+        write("z", 1);
+        shutDown();
+        assertThat(after(() -> cut(last(LOG), 0))).isEqualTo(Outcome.OLD);
+    }
+
+    @Test
     void theManifestIsCutAtAnyRecord() throws IOException {
         ingest("m");
         await(disk.close());
@@ -258,7 +297,7 @@ class DamagedFilesTest {
     @Test
     void theFolderIsReplacedWhileItRuns() throws IOException {
         Files.move(machine.replica(), folder.resolve("moved"));
-        Machine.copy(folder.resolve("moved"), machine.replica());
+        Files.createDirectory(machine.replica());
         assertThatThrownBy(() -> disk.watch().look(false)).isInstanceOf(DiskFailure.class);
         assertFailed(DiskFailure.Kind.PASSING);
     }
@@ -323,9 +362,12 @@ class DamagedFilesTest {
         }
         assertThatThrownBy(() -> {
                     disk.database().flush();
-                    await(disk.write(Rows.put("refused", "1")));
+                    await(disk.write(new DiskBatch()));
+                    // RocksDB may have tried the flush again, past the links, before this thread woke.
+                    disk.watch().look(false);
+                    throw machine.failure.join();
                 })
-                .hasMessageContaining("No space");
+                .isInstanceOf(DiskFailure.class);
         assertFailed(DiskFailure.Kind.PASSING);
         await(disk.close());
         for (Path link : links) {

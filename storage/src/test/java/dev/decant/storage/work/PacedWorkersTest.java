@@ -2,9 +2,11 @@ package dev.decant.storage.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.decant.budget.Pools;
 import dev.decant.budget.WorkBudget;
+import dev.decant.os.IdleClass;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
@@ -68,6 +70,14 @@ class PacedWorkersTest {
 
     @Test
     void aMoveRunsInTheIdleClassAndAHandoverDoesNot() {
+        String granted = CompletableFuture.supplyAsync(
+                        () -> {
+                            IdleClass.enter();
+                            return schedulingPolicy();
+                        },
+                        task -> new Thread(task).start())
+                .join();
+        assumeThat(granted).as("what this kernel grants").isEqualTo("5");
         assertThat(workers.paced(WorkPriority.MOVE, PacedWorkersTest::schedulingPolicy)
                         .join())
                 .isEqualTo("5");
