@@ -597,6 +597,8 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1413](1413-a-deleted-table-that-cannot-be-read.md) A deleted table that cannot be read.
 - [1414](1414-a-deletion-that-retained-nothing.md) A deletion that retained nothing.
 - [1400](1400-a-store-of-our-own.md) A store of our own: why Cassandra goes, and the formats.
+- [1560](1560-a-silent-connection.md) A silent connection: cut, or only late?
+- [1561](1561-the-fault-scenarios-on-the-own-store.md) Real processes and the fault scenarios on the own store.
 - [1480](1480-the-catalog-on-groups.md) The catalog on groups: erasures, and fences by lease.
 - [1430](1430-reading-the-files-that-people-have.md) Reading the files that people have.
 - [1431](1431-progress-counted-half-of-the-work.md) Progress counted half of the work.

@@ -36,6 +36,13 @@ class ConfigTest {
     }
 
     @Test
+    void itNamesOneStoreAndNotTwo() {
+        assertThatThrownBy(() ->
+                        with("\"store\": {\"seeds\": [\"127.0.0.1:1\"], \"credentials\": {\"secrets\": [\"s\"]}},"))
+                .hasMessage("give either storage or store");
+    }
+
+    @Test
     void mistakesAreNamed() {
         assertThatThrownBy(() -> with("\"leese\": \"1s\",")).hasMessageStartingWith("remove \"leese\"");
         assertThatThrownBy(() -> with("\"lease\": 10,")).hasMessageContaining("\"lease\" must be a number with ms");
