@@ -17,7 +17,7 @@ and its patient calls must succeed. From inside one connection the two cannot be
 The node sends a pulse each second while it owes anything, so a long poll or a slow disk is no silence, and an idle connection costs nothing.
 
 Through a relay on loopback that silences old connections for good, a call succeeded 5.0, 4.1, 4.3, 3.4, 3.2, 2.9 and 4.5 s after the healing.
-LAGLINE
+With ten minutes each way, a patient call succeeded after 1,201 s, on a connection where 1,198 short calls timed out meanwhile, and beside which 509 probes came and went.
 
 What follows from the lag: a TLS handshake has no short deadline. Strangers are bounded by their number, and the address that has the most gives way.
 The first draft overlooked that the local cluster's proxy connects to the node at once, so that hundreds of a caller's dropped probes would have waited there as strangers, and pushed out its real connection.

@@ -89,19 +89,16 @@ public final class DirectStore implements AutoCloseable {
         });
     }
 
-    /**
-     * For each shard that any replica of this site has not purged, whether one of them serves a row of it.
-     */
-    public Map<Shard, Boolean> unpurgedShards() {
-        Map<Shard, Boolean> found = new TreeMap<>();
+    /** A shard that one replica has not purged. Only a filled one can show whether it has rows. */
+    public record Unpurged(String node, Shard shard, ShardState state, boolean showsRows) {}
+
+    /** Of every replica in this site. */
+    public List<Unpurged> unpurgedShards() {
+        List<Unpurged> found = new ArrayList<>();
         for (long id : loop.await(store.directory()::groupIds)) {
-            for (Holder holder : loop.await(() -> store.directory().group(id))
-                    .candidatesIn(store.access().site())) {
-                inventoryOf(holder)
-                        .forEach(held -> found.merge(
-                                held.shard(),
-                                held.state() == ShardState.FILLED && hasRows(holder, held.shard()),
-                                Boolean::logicalOr));
+            for (Holder holder : loop.await(() -> store.directory().group(id)).candidatesIn(store.access().site())) {
+                inventoryOf(holder).forEach(held -> found.add(new Unpurged(
+                        holder.node().name(), held.shard(), held.state(), hasRows(holder, held.shard()))));
             }
         }
         return found;
@@ -132,7 +129,7 @@ public final class DirectStore implements AutoCloseable {
                                     true))
                     .heads()
                     .isEmpty();
-        } catch (Unavailable sealedMeanwhile) {
+        } catch (Unavailable notFilled) {
             return false;
         }
     }

@@ -39,14 +39,15 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
     }
 
     private void lookIn(DirectStore store, String site, Set<String> retired) {
-        store.unpurgedShards().forEach((shard, hasRows) -> {
-            if (hasRows) {
-                storages.add(shard.storage());
+        for (DirectStore.Unpurged held : store.unpurgedShards()) {
+            String id = held.shard().storage();
+            if (held.showsRows()) {
+                storages.add(id);
             }
-            if (retired.contains(shard.storage())) {
-                shards.add(new Shard(site, shard.storage(), "in group " + Group.nameOf(shard.group())));
+            if (retired.contains(id)) {
+                shards.add(new Shard(site, id, held.state() + " on " + held.node()));
             }
-        });
+        }
     }
 
     private void lookIn(DirectCql cql, String site, String table, Set<String> retired) {
