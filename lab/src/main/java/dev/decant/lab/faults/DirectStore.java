@@ -26,9 +26,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -96,9 +94,11 @@ public final class DirectStore implements AutoCloseable {
     public List<Unpurged> unpurgedShards() {
         List<Unpurged> found = new ArrayList<>();
         for (long id : loop.await(store.directory()::groupIds)) {
-            for (Holder holder : loop.await(() -> store.directory().group(id)).candidatesIn(store.access().site())) {
-                inventoryOf(holder).forEach(held -> found.add(new Unpurged(
-                        holder.node().name(), held.shard(), held.state(), hasRows(holder, held.shard()))));
+            for (Holder holder : loop.await(() -> store.directory().group(id))
+                    .candidatesIn(store.access().site())) {
+                inventoryOf(holder)
+                        .forEach(held -> found.add(new Unpurged(
+                                holder.node().name(), held.shard(), held.state(), hasRows(holder, held.shard()))));
             }
         }
         return found;

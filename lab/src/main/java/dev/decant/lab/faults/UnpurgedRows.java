@@ -2,7 +2,6 @@ package dev.decant.lab.faults;
 
 import com.datastax.oss.driver.api.core.cql.Row;
 import dev.decant.cluster.ClusterShape;
-import dev.decant.store.format.Group;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -151,7 +151,9 @@ class OwnStoreIT {
 
     private List<String> groupsOf(String storage) {
         try (DirectStore store = new DirectStore(cluster, "us-east")) {
-            return store.unpurgedShards().stream().map(DirectStore.Unpurged::shard).distinct()
+            return store.unpurgedShards().stream()
+                    .map(DirectStore.Unpurged::shard)
+                    .distinct()
                     .filter(it -> it.storage().equals(storage))
                     .map(it -> Group.nameOf(it.group()))
                     .toList();
