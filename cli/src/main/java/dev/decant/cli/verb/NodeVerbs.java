@@ -23,7 +23,7 @@ public final class NodeVerbs {
     @Command(
             name = "go-on",
             description = {
-                "Have the nodes that are catching up do without the other sites. Read the runbook first.",
+                "Have the nodes that are catching up do without other sites' silent ones. Read the runbook first.",
                 "It is your word that no disk of this site was restored, rolled back or emptied.",
                 "A server's or mover's configuration tells its whole site, and a node's only that node."
             })

@@ -22,6 +22,7 @@ final class HostedReplica implements Roster {
     private final Replica replica;
     private Group group;
     private OptionalLong runToldToGoOn = OptionalLong.empty();
+    private boolean isNextRunTold;
 
     HostedReplica(Holder self, Group group, StoreClient store, SiteLease lease, Function<Roster, Replica> make) {
         this.self = self;
@@ -37,6 +38,7 @@ final class HostedReplica implements Roster {
 
     void goOn() {
         runToldToGoOn = joiningRun();
+        isNextRunTold = replica.current().isEmpty();
     }
 
     /** The word was about one join, and must not excuse a later one. */
@@ -87,6 +89,9 @@ final class HostedReplica implements Roster {
 
     @Override
     public boolean isToldToGoOn() {
+        if (isNextRunTold) {
+            goOn();
+        }
         return runToldToGoOn.isPresent() && runToldToGoOn.equals(joiningRun());
     }
 

@@ -11,6 +11,7 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -21,12 +22,14 @@ final class SiteLease {
     private final StoreClient store;
     private final ProtocolLoop loop;
     private final String site;
+    private final BooleanSupplier isToldToGoOn;
     private boolean isSure;
     private boolean wasGranted;
     private long sinceNanos;
     private long sinceMicros;
 
-    SiteLease(StoreClient store) {
+    SiteLease(StoreClient store, BooleanSupplier isToldToGoOn) {
+        this.isToldToGoOn = isToldToGoOn;
         this.store = store;
         this.loop = store.loop();
         this.site = store.access().site();
@@ -74,7 +77,7 @@ final class SiteLease {
                                         other -> ask(catalog.candidatesIn(other))
                                                 .thenApply(heard -> heard ? site : other))
                                 .thenAccept(silent -> silent.stream()
-                                        .filter(this::isAwaited)
+                                        .filter(other -> isAwaited(other) && !isToldToGoOn.getAsBoolean())
                                         .findFirst()
                                         .ifPresent(other -> {
                                             throw new Unavailable("site " + other + " to say who is retired");

@@ -46,13 +46,14 @@ public final class StoreNode implements Network.Service {
     private CompletableFuture<Void> noting = Async.done();
     private String unlearnt = "its first look at the catalog";
     private long lastHurried;
+    private boolean wasToldToGoOn;
 
     /** @throws IllegalArgumentException if the data folder is another node's or another cluster's */
     public StoreNode(NodePorts ports, NodeRef self, StoreAccess access, StoreLimits limits) {
         this.ports = ports;
         this.self = self;
         this.store = new StoreClient(ports.loop(), ports.network(), ports.events(), access, limits);
-        this.lease = new SiteLease(store);
+        this.lease = new SiteLease(store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn));
         this.transfers = new Transfers(ports, limits, store.quorums());
         this.noted = ports.disks().note().map(bytes -> Tagged.decode(NodeNote.class, bytes));
         this.lastHurried = ports.loop().nanos();
@@ -135,6 +136,7 @@ public final class StoreNode implements Network.Service {
 
     /** See {@link NodeCalls#GO_ON}. */
     public void goOn() {
+        wasToldToGoOn = true;
         hosted.values().forEach(HostedReplica::goOn);
     }
 
@@ -184,6 +186,10 @@ public final class StoreNode implements Network.Service {
                         roster -> new Replica(new ReplicaContext(
                                 holder, ports, store.limits(), store.quorums(), roster, transfers, this::equip)));
                 hosted.put(holder.id(), added);
+                // The word also holds for the replicas that the node could not yet know of.
+                if (wasToldToGoOn && !unlearnt.isEmpty()) {
+                    added.goOn();
+                }
                 added.replica().start();
             }
         }

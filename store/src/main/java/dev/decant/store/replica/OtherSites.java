@@ -28,6 +28,8 @@ final class OtherSites {
     /** The sites that are not covered yet, each with its last failure. */
     private final Map<String, String> missing = new TreeMap<>();
 
+    private boolean isGoingOn;
+
     OtherSites(Core core, Links links, Follower follower) {
         this.core = core;
         this.links = links;
@@ -54,11 +56,44 @@ final class OtherSites {
 
     private void watchRoster() {
         missing.keySet().retainAll(core.roster().otherSites());
-        if (missing.isEmpty() || core.roster().isToldToGoOn()) {
+        if (missing.isEmpty()) {
             covered.complete(null);
         } else if (!covered.isDone()) {
+            if (!isGoingOn
+                    && core.roster().isToldToGoOn()
+                    && missing.keySet().stream().allMatch(core.roster()::hears)) {
+                coverThoseThatAnswer();
+            }
             core.after(core.limits().probeEvery(), this::watchRoster);
         }
+    }
+
+    /** An operator's word spares the replicas that are silent, and no others. */
+    private void coverThoseThatAnswer() {
+        isGoingOn = true;
+        List<Answer<Position>> heard = new ArrayList<>();
+        CompletableFuture<Void> asked = Async.bestEffort(Async.map(
+                missing.keySet().stream()
+                        .flatMap(site -> admittedIn(site).stream())
+                        .toList(),
+                holder -> links.call(holder, PeerCalls.PING, Call.NOTHING).thenAccept(heard::add)));
+        core.after(core.limits().callTimeout().dividedBy(2), () -> asked.complete(null));
+        asked.thenCompose(waited -> Async.forEach(List.copyOf(heard), 1, this::cover))
+                .whenComplete((done, failure) -> {
+                    if (failure == null) {
+                        covered.complete(null);
+                    } else {
+                        core.reportIfBug(failure);
+                        isGoingOn = false;
+                    }
+                });
+    }
+
+    private List<Holder> admittedIn(String site) {
+        Group group = core.roster().group();
+        return IntStream.range(0, group.seats())
+                .mapToObj(seat -> group.admitted(site, seat))
+                .toList();
     }
 
     private void attempt(String site, int failures) {
@@ -85,14 +120,10 @@ final class OtherSites {
     }
 
     private CompletableFuture<List<Answer<Position>>> marksOf(String site) {
-        Group group = core.roster().group();
         CompletableFuture<List<Answer<Position>>> enough = new CompletableFuture<>();
         List<Answer<Position>> heard = new ArrayList<>();
-        List<Holder> holders = IntStream.range(0, group.seats())
-                .mapToObj(seat -> group.admitted(site, seat))
-                .toList();
         CompletableFuture<List<Answer<Position>>> all = Async.map(
-                holders,
+                admittedIn(site),
                 holder -> links.call(holder, PeerCalls.PING, Call.NOTHING).thenApply(answer -> {
                     heard.stream()
                             .filter(it -> areEnough(it.voice(), answer.voice()))
