@@ -26,6 +26,11 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
         }
         // On a full disk, this may be the room that the opening needs.
         Folders.deleteAll(path.resolve(Staging.FOLDER));
+        for (String name : Folders.names(path)) {
+            if (name.endsWith(".log")) {
+                RecordFile.wholeBytes(path.resolve(name));
+            }
+        }
         ManifestEnd found = manifestBeforeOpening();
         if (!found.reaches(proof.manifest())) {
             proof.dropNote();

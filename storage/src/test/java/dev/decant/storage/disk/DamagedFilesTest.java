@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Harms real files. A disk may then refuse to open. If it opens, it must be as it was after one of its writes, with no gap,
  * and may have a proof only if that was the last.
  */
-@Timeout(300)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DamagedFilesTest {
     private enum Outcome {
         WHOLE,
@@ -111,6 +111,23 @@ class DamagedFilesTest {
             }
         }
         assertThat(outcomes).contains(Outcome.DAMAGED);
+    }
+
+    /** With one of these bits, RocksDB would never end its opening. */
+    @ParameterizedTest
+    @ValueSource(strings = {LOG, MANIFEST})
+    void anyBitOfARecordsTypeIsFlipped(String kind) throws IOException {
+        write("z", 1);
+        shutDown();
+        Path file = last(kind);
+        byte[] whole = Files.readAllBytes(file);
+        int secondType =
+                7 + ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN).getShort(4) + 6;
+        for (int bit = 0; bit < 8; bit++) {
+            byte[] flipped = whole.clone();
+            flipped[secondType] ^= (byte) (1 << bit);
+            assertThat(after(() -> Files.write(file, flipped))).isEqualTo(Outcome.DAMAGED);
+        }
     }
 
     @Test
