@@ -111,7 +111,7 @@ public final class ClusterShape {
     }
 
     public StoreKind store() {
-        return store != null ? store : StoreKind.ofEnvironment();
+        return store != null ? store : StoreKind.OWN;
     }
 
     public ClusterShape racks(int count) {

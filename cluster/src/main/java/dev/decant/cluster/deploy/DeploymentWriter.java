@@ -81,7 +81,7 @@ final class DeploymentWriter {
     /** A folder stays with the store of its first render, whatever the environment says later. */
     static StoreKind storeOf(Path out) {
         Path listed = out.resolve("cluster.json");
-        StoreKind wanted = StoreKind.ofEnvironment();
+        StoreKind wanted = StoreKind.OWN;
         StoreKind kept = Files.exists(listed) ? ClusterFile.read(listed).storeKind() : wanted;
         if (kept == StoreKind.CASSANDRA && wanted == StoreKind.OWN) {
             throw new ClusterException(out + " was rendered for Cassandra, and nothing carries its tables over. Unset"
