@@ -1,5 +1,4 @@
 // cluster: --sites 3 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
-// store: own
 // The promise: a node that waits for a dead site, and is told to go on, still takes what the sites that are up have.
 'use strict';
 const {fs, execFileSync, dir, cluster, of, east, west, decant, range, until, table, write, kill, listens, promise, probe} = require('./lib');

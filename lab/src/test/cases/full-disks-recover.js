@@ -1,7 +1,6 @@
 // Promise: a node whose disk fills refuses writes, loses nothing, and recovers once there is room. Another program takes the last byte of all three
 // disks amid writes, and one node is killed and started meanwhile. Nobody restarts them once there is room again.
 // needs: mount
-// store: own
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {fs, execFileSync, spawnSync, of, east, sleep, decant, must, range, alive, say, noise, call, until, table, kill, start, listens, promise, probe} = require('./lib');

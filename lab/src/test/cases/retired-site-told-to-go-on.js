@@ -1,5 +1,4 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
-// store: own
 // The promise: what a retired site acknowledged can be saved when it comes back. Here it comes back from a loss of power.
 // Its node waits for the other site, which is up, but has fenced it for good.
 'use strict';

@@ -1,7 +1,6 @@
 // Promise: clocks may show any time, and a dead node's lost files are survived. A node runs with its clock an hour ahead, and dies.
 // The clock is put right, and its write-ahead logs and its tables' rows are lost.
 // needs: gcc
-// store: own
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {of, sleep, until, kill, listens, probe} = require('../lib');

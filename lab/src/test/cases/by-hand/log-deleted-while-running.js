@@ -1,6 +1,5 @@
 // Promise: killing a node may cost time, but never a right answer. One node's write-ahead logs are deleted under it, and it is killed 45 s later.
 // SECONDS_LATER=0 kills it before it can notice.
-// store: own
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {sleep, kill, probe} = require('../lib'), {files, forget} = require('../lib-returning-node'), {remove} = require('../lib-own-files');

@@ -1,6 +1,5 @@
 // Promise: a loss of power is survived, on any number of nodes at once. Here it comes just after a compaction has deleted its input on all three replicas, on XFS.
 // needs: loop xfs
-// store: own
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {fs, of, east, must, range, noise, call, table, write, promise, probe} = require('../lib');

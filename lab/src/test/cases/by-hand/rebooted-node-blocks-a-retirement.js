@@ -1,5 +1,4 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --node-heap 384 --frugal
-// store: own
 // The promise: a lost site is retired in seconds, and moves go on. A node that is its ring's only one in the remaining site reboots,
 // and waits for the lost site. The retirement must not wait for that node in turn.
 'use strict';

@@ -1,5 +1,4 @@
 // Promise: restarting a node may cost time, but never a right answer. One node's files of rows are deleted under it, and it is stopped in good order 3 s later.
-// store: own
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {sleep, start, probe} = require('../lib'), {forget} = require('../lib-returning-node'), {tableFiles, remove, stop} = require('../lib-own-files');

@@ -1,5 +1,4 @@
 // cluster: --sites 1 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
-// store: own
 // The promise: a peer without credentials cannot harm a node, at either of its ports. It is played without TLS, which would stop such a peer sooner.
 'use strict';
 const net = require('node:net');

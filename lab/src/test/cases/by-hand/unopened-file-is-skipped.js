@@ -1,7 +1,6 @@
 // Promise: a read returns what its site acknowledged. Opening a node's files of rows fails with EIO as it starts. One neighbour has missed the writes, and the
 // other is dead. The node may end, wait, or read the files after all.
 // needs: strace
-// store: own
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
 const {fs, spawn, dir, of, sleep, decant, must, range, now, until, table, write, kill, listens, start, promise, probe} = require('../lib');
