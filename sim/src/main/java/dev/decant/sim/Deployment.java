@@ -9,7 +9,6 @@ import dev.decant.mover.config.Settings;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.operations.role.ServerRole;
-import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
@@ -42,13 +41,13 @@ public final class Deployment {
     private final List<SimulatedProcess<?>> members = new ArrayList<>();
 
     private final Map<ServerRole, StoreClient> clients = new HashMap<>();
-    private List<String> configuredNames;
+
     private BiConsumer<Machine, ServerRole> afterServerTask = (machine, role) -> {};
 
     public Deployment(World world, Shape shape) {
         this.world = world;
         this.shape = shape;
-        configuredNames = world.hasOwnStore() ? List.of() : world.placements();
+
         for (String site : world.sites()) {
             for (int number = 1; number <= shape.servers(); number++) {
                 servers.add(new SimulatedProcess<>(world, site + "-s" + number, site, this::startServer));
@@ -105,19 +104,11 @@ public final class Deployment {
 
     /** As an operator's request does it. */
     public CompletableFuture<Void> addPlacement(ServerRole role, Placement placement) {
-        CompletableFuture<Placement> made = world.hasOwnStore()
-                ? role.plans()
-                        .placements()
-                        .requireCompatible(placement)
-                        .thenCompose(
-                                fits -> new ClusterFounder(requireNonNull(clients.get(role))).withGroups(placement))
-                : CompletableFuture.completedFuture(placement);
-        return made.thenCompose(role.plans().placements()::add);
-    }
-
-    /** The placements in the file of each process that starts from now on. */
-    public void configure(List<String> placements) {
-        configuredNames = placements;
+        return role.plans()
+                .placements()
+                .requireCompatible(placement)
+                .thenCompose(fits -> new ClusterFounder(requireNonNull(clients.get(role))).withGroups(placement))
+                .thenCompose(role.plans().placements()::add);
     }
 
     public void listen(World.Listener listener) {
@@ -129,41 +120,23 @@ public final class Deployment {
     }
 
     private ServerRole startServer(Machine machine) {
-        ServerRole role;
-        if (world.hasOwnStore()) {
-            OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
-            role = new ServerRole(store.ports(), settings(machine, store.ports()), store.client());
-            clients.put(role, store.client());
-        } else {
-            Ports ports = world.ports(machine, world.eventsOf(machine));
-            role = new ServerRole(ports, settings(machine, ports));
-        }
+        OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
+        ServerRole role = new ServerRole(store.ports(), settings(machine, store.ports()), store.client());
+        clients.put(role, store.client());
         machine.afterEachTask(() -> afterServerTask.accept(machine, role));
         machine.execute(role::start);
         return role;
     }
 
     private MoverRole startMover(Machine machine) {
-        MoverRole role;
-        if (world.hasOwnStore()) {
-            OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
-            role = new MoverRole(store.ports(), settings(machine, store.ports()), store.client());
-        } else {
-            Ports ports = world.ports(machine, world.eventsOf(machine));
-            role = new MoverRole(ports, settings(machine, ports), world.fence(machine));
-        }
+        OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
+        MoverRole role = new MoverRole(store.ports(), settings(machine, store.ports()), store.client());
         machine.execute(role::start);
         return role;
     }
 
     private Settings settings(Machine machine, Ports ports) {
-        List<Placement> configured = configuredNames.stream()
-                .map(name -> new Placement(name, name.equals("cold"), false))
-                .toList();
-        PlacementRegistry placements = new PlacementRegistry(ports, shape.limits(), configured);
-        if (!Safeguard.STORAGE_NAMES_RING.holds()) {
-            world.store().lookUpRings(machine, placements);
-        }
+        PlacementRegistry placements = new PlacementRegistry(ports, shape.limits(), List.of());
         String site = world.sites().get(machine.site());
         return new Settings(
                 new SiteRegistry(ports, shape.limits(), site, world.sites()),

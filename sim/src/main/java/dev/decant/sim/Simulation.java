@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import dev.decant.sim.campaign.Outcome;
 import dev.decant.sim.campaign.Simulator;
-import dev.decant.sim.campaign.StoreKind;
 import dev.decant.sim.check.RarePaths;
 import dev.decant.sim.run.Run;
 import dev.decant.sim.story.Story;
@@ -12,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The way into the simulator, for a campaign that may have loaded it with an altered protocol. */
 public final class Simulation implements Simulator {
     @Override
-    public Outcome run(long seed, StoreKind store, @Nullable Reader reader) {
-        return Run.play(seed, store, reader);
+    public Outcome run(long seed, @Nullable Reader reader) {
+        return Run.play(seed, reader);
     }
 
     @Override
@@ -22,7 +21,7 @@ public final class Simulation implements Simulator {
     }
 
     @Override
-    public List<String> rarePaths(StoreKind store) {
-        return RarePaths.of(store);
+    public List<String> rarePaths() {
+        return RarePaths.all();
     }
 }

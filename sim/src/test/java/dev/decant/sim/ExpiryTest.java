@@ -22,10 +22,12 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.sim.store.FaultRates;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,10 +38,10 @@ class ExpiryTest {
     private static final int COPIES = 8;
     private static final Duration RETAIN = Duration.ofMinutes(10);
     private static final Duration STALL = Duration.ofMillis(600);
-    private static final FaultRates SLOW = new FaultRates(1, STALL, 0, STALL, 0, STALL, 0, 0, 0, 0, 16 << 20);
+    private static final FaultRates SLOW = new FaultRates(1, STALL, 0, STALL, 0, STALL, 0, 0);
     private static final TableRef TABLE = TableRef.named("t");
 
-    private final World world = new World(1, List.of("east", "west"), Map.of("hot", true, "cold", true));
+    private final World world = World.small(1, List.of("east", "west"));
     private final Deployment deployment =
             new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {}));
     private final Ports ports = world.ports(world.boot("earlier", "east"), (event, subject, detail) -> {});
@@ -66,7 +68,7 @@ class ExpiryTest {
                 .movers()
                 .forEach(mover ->
                         mover.machine().clocks().stepWall(-Duration.ofDays(1).toNanos()));
-        world.store().setFaultRates(SLOW);
+        world.backend().setFaultRates(SLOW);
         List<String> expiries = detailsOf(Event.KEPT_COPY_EXPIRED);
         pauseMoversForTheRetention();
 
@@ -132,11 +134,11 @@ class ExpiryTest {
         ask(server -> server.moves()
                 .start(TABLE, new MoveRequest(Optional.empty(), Optional.of(8), held, Optional.empty()), "test"));
         String id = table().move().orElseThrow().id();
-        world.store().replication().cutOff(1, true, true);
+        world.backend().cutOff(1, true, true);
         ask(server -> server.moves().promote("t", id));
         deployment.movers().forEach(mover -> mover.machine().crash());
         moveTo(16, Duration.ofSeconds(40));
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofSeconds(30));
         deployment.movers().forEach(SimulatedProcess::restart);
         world.runFor(Duration.ofSeconds(25));
@@ -214,9 +216,17 @@ class ExpiryTest {
         moveTo(2, Duration.ZERO);
         Order first = creationOf(1);
         Fact promoted = new Fact.Reached(first, Step.PROMOTED);
-        world.store().plant(first.target().orElseThrow(), Row.document(Key.of("k"), new Version(1, 1), new byte[2]));
+        plant(first.target().orElseThrow());
         world.await(earlier.factWriter().record("t", promoted));
         world.runFor(Duration.ofMinutes(1));
+    }
+
+    private void plant(Storage storage) {
+        StoreClient client = world.nodes().clientIn(0);
+        Shard shard = Shard.allOf(storage).get(0);
+        world.await(
+                client.quorums().askAll(shard.group(), "east", TransferCalls.OPEN, new TransferCalls.Open(shard, "t")));
+        world.await(client.rows().write(storage, List.of(Row.document(Key.of("k"), new Version(1, 1), new byte[2])), false));
     }
 
     private List<?> deletedTables() {
@@ -234,7 +244,7 @@ class ExpiryTest {
                 rank,
                 Order.Kind.CREATION,
                 Optional.empty(),
-                Optional.of(rank.newStorage("hot", 1)),
+                Optional.of(rank.newStorage("hot", 1).spreadOver(world.nodes().groupsOf("hot"))),
                 Order.Terms.retaining(Duration.ZERO),
                 new Order.Origin("east", "test", 0, ""));
     }
@@ -263,7 +273,7 @@ class ExpiryTest {
     private List<String> stepsAfterTheRetentions() {
         pauseMoversForTheRetention();
         List<String> details = detailsOf(Event.STEP_CONFIRMED);
-        world.store().setFaultRates(SLOW);
+        world.backend().setFaultRates(SLOW);
         world.runFor(Duration.ofMinutes(4));
         return details;
     }

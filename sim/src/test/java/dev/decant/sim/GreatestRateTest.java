@@ -16,7 +16,6 @@ import dev.decant.sim.nodes.OwnStore;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,14 +34,10 @@ class GreatestRateTest {
     private Deployment deployment;
 
     @ParameterizedTest
-    @CsvSource({"false, 3, 1", "false, 3, 4", "true, 3, 1", "true, 3, 4"})
-    void holdsHoweverManyMoversHaveWork(boolean isOwnStore, int movers, int tables) {
-        world = isOwnStore
-                ? new World(1, SITES, OwnStore.Shape.of(3, StoreLimits.STANDARD))
-                : new World(1, SITES, Map.of("hot", true, "cold", true));
-        if (isOwnStore) {
-            world.found();
-        }
+    @CsvSource({"3, 1", "3, 4"})
+    void holdsHoweverManyMoversHaveWork(int movers, int tables) {
+        world = new World(1, SITES, OwnStore.Shape.of(3, StoreLimits.STANDARD));
+        world.found();
         deployment = new Deployment(world, new Deployment.Shape(1, movers, Duration.ofSeconds(10), Limits.STANDARD));
         world.runFor(Duration.ofSeconds(15));
         List<String> names = IntStream.range(0, tables).mapToObj(n -> "t" + n).toList();

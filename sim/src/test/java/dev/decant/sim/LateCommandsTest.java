@@ -14,7 +14,6 @@ import dev.decant.sim.store.CallOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateCommandsTest {
     private static final TableRef TABLE = TableRef.of("t", 1);
 
-    private final World world = new World(1, List.of("east", "west"), Map.of("hot", true));
+    private final World world = World.small(1, List.of("east", "west"));
     private final Deployment deployment =
             new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {}));
 
@@ -96,7 +95,7 @@ class LateCommandsTest {
             ask(server -> server.moves().pause("t", id));
             world.runFor(Duration.ofSeconds(5));
         }
-        world.store().replication().cutOff(1, true, true);
+        world.backend().cutOff(1, true, true);
         ask(server -> server.moves().pause("t", id));
         ask(server -> server.moves().resume("t", id));
         world.runFor(Duration.ofMinutes(1));
@@ -104,7 +103,7 @@ class LateCommandsTest {
                 deployment.serversOf(1).get(0).ask(server -> server.moves().pause("t", id)));
         assertThat(inWest.paused()).isTrue();
 
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofMinutes(2));
         ask(server -> server.moves().promote("t", id));
         world.runFor(Duration.ofMinutes(2));
@@ -124,7 +123,7 @@ class LateCommandsTest {
         SimulatedProcess<ServerRole> slow = deployment.serversOf(0).get(0);
         SimulatedProcess<ServerRole> rival = deployment.serversOf(1).get(0);
         slow.machine().clocks().stepWall(Duration.ofSeconds(millis % 2 * 3L).toNanos());
-        world.store().setFaultInjector(call -> {
+        world.backend().setFaultInjector(call -> {
             if (call.caller() != slow.machine() || call.steps().isEmpty()) {
                 return Optional.empty();
             }

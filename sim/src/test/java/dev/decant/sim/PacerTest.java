@@ -13,14 +13,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
     private static final long MB = 1_000_000;
 
-    private final World world = new World(1, List.of("a"), Map.of("hot", true));
+    private final World world = World.small(1, List.of("a"));
     private final Ports ports = world.ports(world.boot("mover", "a"), (event, subject, detail) -> {});
     private final BackgroundControl control = new BackgroundControl(ports, Limits.STANDARD, "a");
     private final List<WorkPriority> priorities = new ArrayList<>();

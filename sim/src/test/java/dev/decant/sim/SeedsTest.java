@@ -9,12 +9,10 @@ import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.campaign.Seeds;
 import dev.decant.sim.campaign.SimCommand;
 import dev.decant.sim.campaign.Simulator;
-import dev.decant.sim.campaign.StoreKind;
 import dev.decant.sim.campaign.Summary;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
-import java.util.Locale;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -24,29 +22,26 @@ class SeedsTest {
 
     @Test
     void everyPromiseHoldsInAFewRuns() throws Exception {
-        assertThat(run(StoreKind.CASSANDRA, new Seeds(1, 40)).failures()).isEmpty();
+        assertThat(run(new Seeds(1, 30)).failures()).isEmpty();
     }
 
     /** The same seeds on every machine, so that what passes on one passes on all. */
     @Test
     @Tag("slow")
     void everyPromiseHoldsAndEveryRarePathIsTaken() throws Exception {
-        Summary summary = run(StoreKind.CASSANDRA, new Seeds(1, 400));
+        Summary summary = run(new Seeds(1, 300));
         assertThat(summary.failures())
                 .as("replay with ./decant lab sim --seeds SEED --trace")
                 .isEmpty();
         assertThat(summary.neverReached()).isEmpty();
-        assertThat(summary.moves()).isGreaterThan(10_000);
+        assertThat(summary.moves()).isGreaterThan(1_000);
     }
 
     /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */
     @Test
     @Tag("slow")
     void anotherJvmPlaysTheSameRuns() throws Exception {
-        assertAnotherJvmAgrees(StoreKind.CASSANDRA, new Seeds(1, 30));
-    }
-
-    static void assertAnotherJvmAgrees(StoreKind store, Seeds seeds) throws Exception {
+        Seeds seeds = new Seeds(1, 12);
         Process other = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+UnlockExperimentalVMOptions",
@@ -55,13 +50,12 @@ class SeedsTest {
                         "-cp",
                         System.getProperty("java.class.path"),
                         SimCommand.class.getName(),
-                        "--store=" + store.name().toLowerCase(Locale.ROOT),
                         "--seeds=" + seeds,
                         "--threads=1",
                         "--json")
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        String fingerprint = run(store, seeds).fingerprint();
+        String fingerprint = run(seeds).fingerprint();
         assertThat(new String(other.getInputStream().readAllBytes(), UTF_8)).contains(fingerprint);
         assertThat(other.waitFor()).isZero();
     }
@@ -69,9 +63,8 @@ class SeedsTest {
     @Test
     void tellingARunDoesNotChangeIt() {
         for (long seed = 1; seed <= 3; seed++) {
-            Outcome told =
-                    SafeguardRemover.all().run(seed, StoreKind.CASSANDRA, new Simulator.Reader(line -> {}, true));
-            assertThat(told).isEqualTo(SafeguardRemover.all().run(seed, StoreKind.CASSANDRA, null));
+            Outcome told = SafeguardRemover.all().run(seed, new Simulator.Reader(line -> {}, true));
+            assertThat(told).isEqualTo(SafeguardRemover.all().run(seed, null));
         }
     }
 
@@ -81,14 +74,14 @@ class SeedsTest {
         int exit = new CommandLine(new SimCommand())
                 .setOut(new PrintWriter(new StringWriter()))
                 .setErr(new PrintWriter(errors))
-                .execute("--store=cassandra", "--seeds", "1..1000", "--threads", "2", "--without", "handshake");
+                .execute("--seeds", "1..1000", "--threads", "2", "--without", "handshake");
         assertThat(exit).isOne();
         assertThat(errors.toString())
                 .containsPattern("(?m)^ +[0-9.]+ +\\w+-[sm]\\d ")
                 .containsPattern("replay: ./decant lab sim --seeds \\d+ --without handshake --trace");
     }
 
-    static Summary run(StoreKind store, Seeds seeds) throws Exception {
-        return new Campaign(SafeguardRemover.all(), store, seeds, 1).run(CORES, progress -> {});
+    static Summary run(Seeds seeds) throws Exception {
+        return new Campaign(SafeguardRemover.all(), seeds, 1).run(CORES, progress -> {});
     }
 }

@@ -27,9 +27,8 @@ import dev.decant.server.http.Caller;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
+import dev.decant.sim.store.Backend;
 import dev.decant.sim.store.CallOutcome;
-import dev.decant.sim.store.Ring;
-import dev.decant.sim.store.Store;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +54,7 @@ class DocumentWritesTest {
     private static final Key KEY = Key.of("k");
     private static final byte[] DOCUMENT = {'{', '}'};
 
-    private final World world = new World(1, List.of("east"), Map.of("hot", false));
+    private final World world = World.small(1, List.of("east"));
     private final Deployment deployment =
             new Deployment(world, new Deployment.Shape(2, 1, Duration.ofSeconds(10), new Limits() {}));
     private final SimulatedProcess<ServerRole> fast = deployment.servers().get(0);
@@ -82,7 +81,7 @@ class DocumentWritesTest {
     @Test
     void aServerSignsWithASecretThatANewOneKnowsAfterTheCatalogHasLostIt() {
         String old = world.await(reserve(one));
-        world.store().loseSitePartitions(0);
+        world.nodes().loseSiteCatalog(0);
         world.await(Async.sleep(fast.machine(), Duration.ofMinutes(1)));
 
         assertThatThrownBy(() -> put(two, old)).hasMessageContaining("give a reservation just as");
@@ -94,7 +93,7 @@ class DocumentWritesTest {
     @Test
     void aServerTakesItsOwnReservationsAfterTheCatalogHasLostTheirSecret() {
         world.await(reserve(one));
-        world.store().loseSitePartitions(0);
+        world.nodes().loseSiteCatalog(0);
         world.await(Async.sleep(fast.machine(), Duration.ofMinutes(1)));
 
         String reservation = world.await(reserve(one));
@@ -126,7 +125,7 @@ class DocumentWritesTest {
     @Test
     void aPlainWriteIsNotSentAgainOnceItsClientHasHungUp() {
         List<Object> sent = new ArrayList<>();
-        world.store().onWrite(call -> {
+        world.backend().onWrite(call -> {
             if (call.payload().stream().anyMatch(Row.class::isInstance) && sent.add(call) && sent.size() == 1) {
                 // Its lease lapses, so it would repeat the write.
                 fast.machine().pause(Duration.ofMinutes(1).toNanos());
@@ -190,7 +189,7 @@ class DocumentWritesTest {
     @Test
     void aWriteNeedsNoCatalogWhileItsLeaseHolds() {
         world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true));
-        world.store().ring(Store.CATALOG).setHealth(0, Ring.Health.DEAD);
+        world.nodes().killRing(Backend.CATALOG, 0);
 
         assertThat(world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true)))
                 .isEqualTo(versionOf(KEY));
@@ -203,7 +202,7 @@ class DocumentWritesTest {
         SimulatedProcess<ServerRole> restorer = deployment.servers().get(held);
         SimulatedProcess<ServerRole> rival = deployment.servers().get(1 - held);
         AtomicBoolean isFirst = new AtomicBoolean(true);
-        world.store().onWrite(call -> {
+        world.backend().onWrite(call -> {
             if (call.caller() == restorer.machine()
                     && call.toString().contains("directory")
                     && isFirst.getAndSet(false)) {
@@ -252,7 +251,7 @@ class DocumentWritesTest {
     void nodesTellApartTwoTextsThatWereCraftedToHaveOneVersionAndChecksum() {
         Version version = new Version(1, 1);
         List<Row> stored = new ArrayList<>();
-        world.store()
+        world.backend()
                 .onWrite(call ->
                         call.payload().stream().filter(Row.class::isInstance).forEach(row -> stored.add((Row) row)));
 
@@ -261,7 +260,7 @@ class DocumentWritesTest {
         CompletableFuture<List<Version>> both =
                 Async.map(textsOfOneChecksum(version), text -> two.documents().restore(TABLE, KEY, version, text));
         world.runFor(Duration.ofSeconds(1));
-        world.store().releaseParked();
+        world.backend().releaseParked();
         world.await(both);
 
         assertThat(stored.stream().map(DocumentWritesTest::stampOf).distinct()).hasSize(2);
@@ -331,17 +330,17 @@ class DocumentWritesTest {
     private Version writeAfterATryThatIsHeldUp(DocumentWrites first, Key key) {
         holdUpRows();
         CompletableFuture<Version> held = first.write(TABLE, key, DOCUMENT, null, () -> true);
-        world.runUntil(world.store()::hasParked, Duration.ofSeconds(10));
-        world.store().setFaultInjector(call -> Optional.empty());
+        world.runUntil(world.backend()::hasParked, Duration.ofSeconds(10));
+        world.backend().setFaultInjector(call -> Optional.empty());
         world.runFor(Duration.ofSeconds(1));
         Version later = world.await(two.write(TABLE, key, DOCUMENT, null, () -> true));
-        world.store().releaseParked();
+        world.backend().releaseParked();
         world.await(held);
         return later;
     }
 
     private void holdUpRows() {
-        world.store()
+        world.backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.PARKED)
                         .filter(parked -> call.payload().stream().anyMatch(Row.class::isInstance)));
     }

@@ -2,22 +2,19 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
 import dev.decant.server.access.Tokens;
 import dev.decant.sim.World;
-import dev.decant.sim.store.Ring;
-import dev.decant.sim.store.Store;
+import dev.decant.sim.store.Backend;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Processes that start with one configuration after another, on the simulator's store. */
 class FirstTokenRestartsTest {
-    private final World world = new World(1, List.of("east", "west"), Map.of("hot", false));
+    private final World world = World.small(1, List.of("east", "west"));
     private int runs;
 
     @Test
@@ -52,25 +49,14 @@ class FirstTokenRestartsTest {
     @Test
     void aRevocationThatACutKeptFromASiteIsSentAgain() {
         start("one", "east", "first");
-        world.store().replication().cutOff(1, true, true);
+        world.backend().cutOff(1, true, true);
         Tokens east = start("one", "east", null);
-        world.store().replication().loseHints();
-        world.store().replication().cutOff(1, false, false);
+        world.backend().cutOff(1, false, false);
 
         world.await(east.resend());
         world.runFor(Duration.ofSeconds(5));
 
         assertThat(admits(start("two", "west", "first"), "first")).isFalse();
-    }
-
-    /** No fix is possible: that is a new cluster's first start. */
-    @Test
-    void aCatalogThatIsLostInEverySiteStillRefusesIt() {
-        start("one", "east", "first");
-        start("one", "east", null);
-        List.of(0, 1).forEach(world.store().ring(Store.CATALOG)::wipe);
-
-        assumeFalse(admits(start("one", "east", "first"), "first"), "expected to fail: only the catalog knew");
     }
 
     @Test
@@ -83,14 +69,14 @@ class FirstTokenRestartsTest {
 
     @Test
     void itNeedsTheCatalogOnceAndThenNoMore() {
-        Ring catalog = world.store().ring(Store.CATALOG);
-        catalog.setShut(0, true);
+
+        world.nodes().killRing(Backend.CATALOG, 0);
         Tokens tokens = start("one", "east", "first");
         assertThatThrownBy(() -> admits(tokens, "first")).hasMessageContaining("has not yet said");
 
-        catalog.setShut(0, false);
+        world.backend().heal();
         world.runFor(Duration.ofMinutes(1));
-        catalog.setShut(0, true);
+        world.nodes().killRing(Backend.CATALOG, 0);
         assertThat(admits(tokens, "first")).isTrue();
     }
 

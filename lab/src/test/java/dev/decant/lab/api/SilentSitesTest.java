@@ -21,7 +21,6 @@ import dev.decant.sim.machine.Machine;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SilentSitesTest {
     private static final List<String> SITES = List.of("east", "west");
 
-    private final World world = new World(1, SITES, Map.of("hot", false));
+    private final World world = World.small(1, SITES);
 
     @ParameterizedTest
     @ValueSource(ints = {-3600, -40, 0, 3600})

@@ -13,12 +13,10 @@ import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.store.FaultRates;
-import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -73,7 +71,7 @@ class TokenRunsTest {
 
         Run(long seed) {
             this.seed = seed;
-            world = new World(seed, SITES, Map.of("hot", false));
+            world = World.small(seed, SITES);
             random = world.random();
             Arrays.setAll(servers, this::boot);
             new Deployment(world, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
@@ -83,13 +81,13 @@ class TokenRunsTest {
         }
 
         void play() {
-            world.store().setFaultRates(FaultRates.draw(random).withPageBytes(Long.MAX_VALUE));
+            world.backend().setFaultRates(FaultRates.draw(random));
             for (int step = 0; step < 600; step++) {
                 act(random.nextInt(servers.length));
                 world.runFor(Duration.ofMillis(random.nextInt(400)));
             }
-            world.store().setFaultRates(FaultRates.NONE);
-            world.store().heal();
+            world.backend().setFaultRates(FaultRates.NONE);
+            world.backend().heal();
             world.runFor(Duration.ofMinutes(12));
             for (Server server : servers) {
                 held.forEach(token -> expectSettled(server, token));
@@ -108,13 +106,10 @@ class TokenRunsTest {
                 revoke(server, recent());
             } else if (random.chance(0.03)) {
                 random.<Runnable>oneOf(
-                                () -> world.store()
-                                        .replication()
-                                        .cutOff(server.machine().site(), true, true),
-                                () -> world.store().heal(),
-                                () -> world.store()
-                                        .ring(Store.CATALOG)
-                                        .turnReads(server.machine().site()),
+                                () -> world.backend().cutOff(server.machine().site(), true, true),
+                                () -> world.backend().heal(),
+                                () -> world.backend()
+                                        .stirCatalog(server.machine().site()),
                                 () -> server.machine()
                                         .clocks()
                                         .stepWall(random.oneOf(-1, 1)

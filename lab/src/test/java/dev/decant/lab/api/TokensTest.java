@@ -15,11 +15,10 @@ import dev.decant.server.access.Tokens;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
-import dev.decant.sim.store.Ring;
-import dev.decant.sim.store.Store;
+import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.Backend;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -31,8 +30,9 @@ class TokensTest {
 
     private static final Grant ALICE = new Grant("alice", Role.OPERATOR, "");
 
+    private static final long YEAR_MICROS = Duration.ofDays(365).toNanos() / 1000;
     private int names;
-    private final World world = new World(1, List.of("a"), Map.of("hot", false));
+    private final World world = World.small(1, List.of("a"));
     private final Ports ports = boot("one");
     private final Tokens one =
             new Tokens(ports.loop(), ports.metadata(), ports.loop().random(), null);
@@ -70,7 +70,7 @@ class TokensTest {
         assertThat(world.await(two.check(secret))).isEmpty();
         world.await(two.issue(brief, ALICE));
 
-        world.runFor(Duration.ofDays(31));
+        ((Machine) others.loop()).clocks().stepWall(Duration.ofDays(31).toNanos());
         assertThat(world.await(two.list())).containsExactly(issued.token());
     }
 
@@ -79,10 +79,11 @@ class TokensTest {
     void noStorageNodesClockEndsARevocation() {
         Token brief = world.await(one.issue(request("brief", Optional.of(Duration.ofDays(7))), ALICE))
                 .token();
-        world.store().setClocksBack();
-
+        world.nodes().setClocksAhead(-YEAR_MICROS);
         world.await(one.revoke(brief.id()));
         world.await(one.resend());
+        world.nodes().setClocksAhead(YEAR_MICROS);
+        world.runFor(Duration.ofMinutes(1));
 
         assertThat(world.await(two.list()))
                 .filteredOn(it -> it.id().equals(brief.id()))
@@ -101,7 +102,7 @@ class TokensTest {
 
     @Test
     void twoDeadSitesKeepNeitherARevocationNorANewTokenFromTheOthers() {
-        World four = new World(1, List.of("a", "b", "dead", "gone"), Map.of("hot", false));
+        World four = World.small(1, List.of("a", "b", "dead", "gone"));
         List<Tokens> sites = inEachSite(four);
         new Deployment(four, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
                 .movers().stream().map(SimulatedProcess::role).limit(1).forEach(mover -> {
@@ -111,15 +112,14 @@ class TokensTest {
         Optional<Duration> aDay = Optional.of(Duration.ofDays(1));
         Tokens.Issued old = four.await(sites.get(0).issue(request("old", aDay), ALICE));
 
-        four.store().replication().cutOff(1, true, true);
-        four.store().replication().cutOff(2, true, true);
-        four.store().replication().cutOff(3, true, true);
+        four.backend().cutOff(1, true, true);
+        four.backend().cutOff(2, true, true);
+        four.backend().cutOff(3, true, true);
         Tokens.Issued next = four.await(sites.get(0).issue(request("next", Optional.empty()), ALICE));
         four.await(sites.get(0).revoke(old.token().id()));
         four.runFor(Duration.ofMinutes(1));
-        four.store().replication().loseHints();
-        four.store().replication().setCut(0, 1, false);
-        four.store().replication().setCut(1, 0, false);
+        four.backend().setCut(0, 1, false);
+        four.backend().setCut(1, 0, false);
         four.runFor(Duration.ofMinutes(1));
 
         assertThat(four.await(sites.get(1).check(old.secret()))).isEmpty();
@@ -129,10 +129,10 @@ class TokensTest {
     /** Expected to fail: a site that serves through a cut cannot know of what was done beyond it. */
     @Test
     void aSiteThatIsCutOffRefusesARevokedToken() {
-        World cut = new World(1, List.of("a", "b"), Map.of("hot", false));
+        World cut = World.small(1, List.of("a", "b"));
         List<Tokens> sites = inEachSite(cut);
         Tokens.Issued old = cut.await(sites.get(0).issue(request("old", Optional.empty()), ALICE));
-        cut.store().replication().cutOff(1, true, true);
+        cut.backend().cutOff(1, true, true);
 
         assertThat(cut.await(sites.get(0).revoke(old.token().id())))
                 .map(Tokens.Revoked::everywhere)
@@ -191,7 +191,7 @@ class TokensTest {
     @Test
     void withoutTheCatalogATokenIsTrustedOnlyForAWhile() {
         world.await(two.check(issued.secret()));
-        world.store().ring(Store.CATALOG).setHealth(0, Ring.Health.DEAD);
+        world.nodes().killRing(Backend.CATALOG, 0);
         world.runFor(Duration.ofSeconds(5));
         assertThat(world.await(two.check(issued.secret()))).isPresent();
 

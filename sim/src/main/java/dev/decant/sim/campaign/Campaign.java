@@ -20,7 +20,7 @@ public final class Campaign {
     private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
 
     private final Simulator simulator;
-    private final StoreKind store;
+
     private final Seeds seeds;
     private final int mostFailures;
     private final long startedAt = System.nanoTime();
@@ -35,12 +35,12 @@ public final class Campaign {
     private long fingerprint;
 
     /** It starts no more runs once so many have failed. */
-    public Campaign(Simulator simulator, StoreKind store, Seeds seeds, int mostFailures) {
-        this.store = store;
+    public Campaign(Simulator simulator, Seeds seeds, int mostFailures) {
+
         this.simulator = simulator;
         this.seeds = seeds;
         this.mostFailures = mostFailures;
-        simulator.rarePaths(store).forEach(path -> paths.put(path, 0L));
+        simulator.rarePaths().forEach(path -> paths.put(path, 0L));
     }
 
     public Summary run(int threads, Consumer<Summary> progress) throws InterruptedException, ExecutionException {
@@ -60,7 +60,7 @@ public final class Campaign {
 
     private void work() {
         for (OptionalLong seed = next(); seed.isPresent(); seed = next()) {
-            add(simulator.run(seed.getAsLong(), store, null));
+            add(simulator.run(seed.getAsLong(), null));
         }
     }
 

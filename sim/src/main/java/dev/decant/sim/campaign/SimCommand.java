@@ -40,15 +40,6 @@ public final class SimCommand implements Callable<Integer> {
     private String seeds;
 
     @Option(
-            names = "--store",
-            paramLabel = "KIND",
-            defaultValue = "${env:DECANT_STORE:-cassandra}",
-            converter = StoreKind.Parser.class,
-            description =
-                    "own runs Decant's own nodes, and cassandra a model. Default: DECANT_STORE, or else cassandra.")
-    private StoreKind store;
-
-    @Option(
             names = "--without",
             paramLabel = "RULE",
             completionCandidates = RuleNames.class,
@@ -88,16 +79,16 @@ public final class SimCommand implements Callable<Integer> {
         Seeds range = Seeds.parse(seeds);
         Simulator.Reader reader = trace.length == 0 ? null : new Simulator.Reader(out()::println, trace.length > 1);
         if (story != null) {
-            String expected = store.adapt(Files.readString(story));
+            String expected = Files.readString(story);
             String told = simulator.tell(expected, range.first(), reader);
             out().print(told);
             out().flush();
             return told.equals(expected) ? 0 : 1;
         }
         if (reader != null) {
-            return simulator.run(range.first(), store, reader).failure() == null ? 0 : 1;
+            return simulator.run(range.first(), reader).failure() == null ? 0 : 1;
         }
-        Summary summary = new Campaign(simulator, store, range, mostFailures).run(threads, this::showProgress);
+        Summary summary = new Campaign(simulator, range, mostFailures).run(threads, this::showProgress);
         if (json) {
             out().println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(summary));
         } else {
@@ -118,8 +109,7 @@ public final class SimCommand implements Callable<Integer> {
             printEndOfTrace(simulator, seed);
             summary.failures().forEach(failure -> err().println("seed " + failure.seed() + ": " + failure.message()));
             String rule = without == null ? "" : " --without " + without;
-            err().println("replay: ./decant lab sim" + (store == StoreKind.OWN ? " --store own" : "") + " --seeds "
-                    + seed + rule + " --trace");
+            err().println("replay: ./decant lab sim --seeds " + seed + rule + " --trace");
             return 1;
         }
         if (summary.runs() >= RUNS_TO_REACH_EVERY_PATH
@@ -134,7 +124,6 @@ public final class SimCommand implements Callable<Integer> {
         Deque<String> tail = new ArrayDeque<>();
         simulator.run(
                 seed,
-                store,
                 new Simulator.Reader(
                         line -> {
                             tail.addLast(line);

@@ -10,11 +10,11 @@ public interface Simulator {
     record Reader(Consumer<String> lines, boolean everyCall) {}
 
     /** The reader may be null. */
-    Outcome run(long seed, StoreKind store, @Nullable Reader reader);
+    Outcome run(long seed, @Nullable Reader reader);
 
     /** Plays a story's commands, and returns the story with the answers that they got. */
     String tell(String story, long seed, @Nullable Reader reader);
 
     /** What a long campaign must have reached at least once. */
-    List<String> rarePaths(StoreKind store);
+    List<String> rarePaths();
 }

@@ -31,11 +31,10 @@ final class Excuses implements Trios.Listener {
     Excuses(InvariantChecker checker, World world) {
         this.checker = checker;
         this.world = world;
-        if (world.hasOwnStore()) {
-            world.nodes().trios().listen(this);
-            world.backend().onWrite(this::sent);
-            world.backend().onStored(this::stored);
-        }
+
+        world.nodes().trios().listen(this);
+        world.backend().onWrite(this::sent);
+        world.backend().onStored(this::stored);
     }
 
     /** How often a group with one of the table's storages has been found beyond the limit. */

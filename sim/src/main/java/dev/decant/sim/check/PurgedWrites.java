@@ -6,15 +6,11 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker.Owner;
-import dev.decant.sim.store.Call;
-import dev.decant.sim.store.Replicas;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Checks that no purge takes an acknowledged write that any disk of a remaining site held, also if its own site was
@@ -27,29 +23,11 @@ final class PurgedWrites {
 
     private final InvariantChecker checker;
     private final World world;
-    private final Set<Storage> ordered = new HashSet<>();
-    private final Set<Storage> begun = new HashSet<>();
     private final List<Held> held = new ArrayList<>();
 
     PurgedWrites(InvariantChecker checker, World world) {
         this.checker = checker;
         this.world = world;
-        world.backend().onWrite(this::sent);
-    }
-
-    private void sent(Call call) {
-        call.steps().forEach(step -> step.order().target().ifPresent(ordered::add));
-        if (call.verb() == Call.Verb.PURGE
-                && call.target() instanceof Storage storage
-                && !world.backend().isFenced(call.caller().site())
-                && ordered.contains(storage)
-                && begun.add(storage)) {
-            for (int site : world.unfencedSites()) {
-                for (int replica = 0; replica < Replicas.PER_SITE; replica++) {
-                    note(site, checker.ownerOf(storage), world.store().heldBy(site, replica, storage));
-                }
-            }
-        }
     }
 
     /** The site's primary must come to have the acknowledged writes among these rows. Those are the result. */

@@ -44,9 +44,8 @@ final class VersionOrder {
     VersionOrder(InvariantChecker checker, World world) {
         this.checker = checker;
         this.world = world;
-        if (world.hasOwnStore()) {
-            world.backend().onWrite(this::sent);
-        }
+
+        world.backend().onWrite(this::sent);
     }
 
     void began(String document) {

@@ -278,10 +278,6 @@ public final class OwnStore extends Backend {
         network.setLag(ring, site, nanos);
     }
 
-    /** Nodes try again by themselves. */
-    @Override
-    public void reconnect() {}
-
     @Override
     public void heal() {
         network.heal();
@@ -291,6 +287,31 @@ public final class OwnStore extends Backend {
     @Override
     public void stirCatalog(int site) {
         network.surface(address -> nodesOf(CATALOG, site).contains(node(address)));
+    }
+
+    /** The groups that have a replica on one of the ring's nodes. */
+    public List<Long> groupsOf(String ring) {
+        return trios.all().stream()
+                .filter(it -> it.members().get(0).node().self().ring().equals(ring))
+                .map(Trio::group)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Until {@link #heal}. */
+    public void killRing(String ring, int site) {
+        nodesOf(ring, site).forEach(SimulatedNode::kill);
+    }
+
+    /** Every replica loses what the site keeps for itself alone, which no other site can give back. Their nodes restart. */
+    public void loseSiteCatalog(int site) {
+        List<SimulatedNode> ring = nodesOf(CATALOG, site);
+        ring.forEach(SimulatedNode::cutPower);
+        trios.of(Group.catalogOfSite(site), site)
+                .members()
+                .forEach(it -> it.folder().replace(DiskImage.EMPTY));
+        ring.forEach(SimulatedNode::restart);
     }
 
     public void surface(String ring) {

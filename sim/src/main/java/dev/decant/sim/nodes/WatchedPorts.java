@@ -146,7 +146,7 @@ record WatchedPorts(OwnStore store, Machine machine, SimulatedNetwork.Endpoint e
         CallOutcome outcome = store.outcomeOf(call);
         CompletableFuture<T> result =
                 switch (outcome) {
-                    case SMOOTH, RAGGED, LOPSIDED ->
+                    case SMOOTH, RAGGED ->
                         call.verb() == Verb.WRITE
                                         && store.random()
                                                 .chance(store.faultRates().misses())

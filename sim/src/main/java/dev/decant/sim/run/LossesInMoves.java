@@ -5,18 +5,14 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
-import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.Event;
-import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.PlacementName;
-import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.machine.SeededRandom;
@@ -33,10 +29,8 @@ import java.util.TreeMap;
 /**
  * Losses that make a move's records false, and that it must survive since another storage still has the rows: a mirror
  * or a retained copy is emptied, a site forgets a promotion that it alone knew, or a site is lost in the middle of a move.
- * Or a site loses a write that is then left on one replica, which no quorum asks.
  */
 final class LossesInMoves {
-    private final InvariantChecker checker;
     private final Deployment deployment;
     private final World world;
     private final Backend store;
@@ -46,9 +40,7 @@ final class LossesInMoves {
     private final Traffic traffic;
     private final double emptiedCopies;
     private final double forgottenPromotions;
-    private final double strayWrites;
     private double lostSites;
-    private int strays;
 
     /** For each table, the furthest step that was ever sent of each order. */
     private final Map<String, NavigableMap<OrderRank, Fact.Reached>> furthest = new HashMap<>();
@@ -58,7 +50,7 @@ final class LossesInMoves {
     private boolean isCut;
 
     LossesInMoves(InvariantChecker checker, Nemesis nemesis, Operators operators, Traffic traffic) {
-        this.checker = checker;
+
         this.deployment = checker.deployment();
         this.world = deployment.world();
         this.store = world.backend();
@@ -69,8 +61,6 @@ final class LossesInMoves {
         emptiedCopies = random.oneOf(0.0, 0.0, 0.2, 0.5);
         forgottenPromotions = world.sites().size() == 1 ? 0 : random.oneOf(0.0, 0.0, 0.05, 0.5);
         lostSites = world.sites().size() == 1 ? 0 : random.oneOf(0.0, 0.0, 0.0, 0.05);
-        // Real nodes come by such writes when they lose their disks.
-        strayWrites = world.hasOwnStore() ? 0 : random.oneOf(0.0, 0.0, 0.01, 0.1);
     }
 
     void start() {
@@ -106,9 +96,7 @@ final class LossesInMoves {
     }
 
     private void reached(int site, String table, Order order, Step step) {
-        if (random.chance(strayWrites)) {
-            nemesis.later(0, () -> loseWrite(table));
-        }
+
         if (changesRings(order)
                 && (step == Step.MIRRORING || isHeld(order, step) || random.chance(0.1))
                 && random.chance(emptiedCopies)) {
@@ -130,7 +118,7 @@ final class LossesInMoves {
         return step == Step.CONSISTENT && order.terms().hold() && !released.contains(order.rank());
     }
 
-    /** A loss ends the logs of its whole ring, and a source without logs would hide the fault. */
+    /** A loss empties its whole ring, which must not hold the source too. */
     private boolean changesRings(Order order) {
         return order.from().isPresent()
                 && order.target().isPresent()
@@ -142,7 +130,7 @@ final class LossesInMoves {
     }
 
     private void emptyIfSpare(String table, int incarnation, Storage storage) {
-        if (!nemesis.storeFaults().mayEmpty(storage) || !isSpare(table, incarnation, storage)) {
+        if (!nemesis.nodeFaults().mayExceed() || !isSpare(table, incarnation, storage)) {
             return;
         }
         int first = random.nextInt(world.sites().size());
@@ -150,7 +138,7 @@ final class LossesInMoves {
         for (int site = 0; site < world.sites().size(); site++) {
             if (everywhere || site == first) {
                 note(site, "LOSES ITS DISKS of " + storage + " of " + table);
-                nemesis.storeFaults().empty(site, storage, !everywhere);
+                nemesis.nodeFaults().empty(site, storage);
             }
         }
     }
@@ -179,29 +167,6 @@ final class LossesInMoves {
         return false;
     }
 
-    /** One that a server could acknowledge now. */
-    private void loseWrite(String table) {
-        SimulatedProcess<ServerRole> server = random.pick(deployment.servers());
-        if (server.machine().isCrashed()
-                || !server.role().isReady()
-                || world.unfencedSites().size() < world.sites().size()) {
-            return;
-        }
-        server.role().forEachCachedView((name, view) -> {
-            if (name.equals(table) && !view.live().isEmpty()) {
-                Storage storage = random.pick(view.live());
-                Row row = checker.history(table).doomed(server.site(), view.incarnation(), Key.of("s" + strays++));
-                note(server.site(), "LOSES " + row + " of " + storage + ", but for one replica");
-                world.store()
-                        .loseAllButOneCopy(
-                                storage,
-                                row,
-                                server.site(),
-                                random.nextInt(world.sites().size()));
-            }
-        });
-    }
-
     /** Its movers stop, its servers write on, and then it is cut off and retired. */
     private void loseSite(int site, String table) {
         note(site, "LOSES ITS MOVERS while " + table + " moves, and will be retired");
@@ -222,11 +187,11 @@ final class LossesInMoves {
         }
         soon(() -> operators.cancelElsewhere(table, site));
         nemesis.later(ofSeconds(4).toNanos(), () -> {
-            if (nemesis.storeFaults().forgetOwnFacts(site, table)) {
+            if (nemesis.nodeFaults().loseCatalog(site)) {
                 note(site, "FORGETS the facts of " + table + " that it alone had");
             }
             store.cutOff(site, false, false);
-            store.reconnect();
+
             isCut = false;
         });
     }

@@ -8,7 +8,6 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
-import dev.decant.sim.check.PurgeChecker;
 import dev.decant.sim.machine.Clocks;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
@@ -25,39 +24,37 @@ final class Nemesis {
     private static final double MOST_DRIFT = 0.04;
 
     private final Deployment deployment;
-    private final PurgeChecker purgeChecker;
+
     private final World world;
     private final SeededRandom random;
     private final Backend store;
-    private final StoreFaults storeFaults;
+    private final NodeFaults nodeFaults;
     private final Duration longest;
     private final long meanGapNanos;
     private final List<Runnable> kinds = new ArrayList<>();
     private long furthestAheadMicros;
     private boolean isOver;
 
-    Nemesis(Deployment deployment, PurgeChecker purgeChecker, boolean onlyBetweenSites) {
-        this.purgeChecker = purgeChecker;
+    Nemesis(Deployment deployment, boolean onlyBetweenSites) {
+
         this.deployment = deployment;
         world = deployment.world();
         random = world.random();
         store = world.backend();
         longest = ofSeconds(random.oneOf(3, 3, 15, 60));
-        meanGapNanos = ofMillis(random.oneOf(1_000, 4_000, 15_000)).toNanos() / (world.hasOwnStore() ? 2 : 1);
+        meanGapNanos = ofMillis(random.oneOf(500, 2_000, 7_500)).toNanos();
         // A lease cannot outlive both a sleep and a wall clock that steps back by just as much. The design says so.
         Runnable clockFault = random.<Runnable>oneOf(this::suspend, this::stepClock);
-        storeFaults = world.hasOwnStore()
-                ? new NodeFaults(this, world)
-                : new RingFaults(this, deployment, world.store(), random);
+        nodeFaults = new NodeFaults(this, world);
         Stream<Runnable> gentle = Stream.<List<Runnable>>of(
                         List.of(this::cutSite, this::lag),
-                        storeFaults.stirring(),
+                        nodeFaults.stirring(),
                         List.of(this::drift),
-                        storeFaults.gentle())
+                        nodeFaults.gentle())
                 .flatMap(List::stream);
         Stream<Runnable> harsh = Stream.concat(
                 Stream.of(clockFault, this::pause, this::crash, this::stopGently, () -> isolate(anyMachine())),
-                storeFaults.harsh().stream());
+                nodeFaults.harsh().stream());
         (onlyBetweenSites ? gentle : Stream.concat(gentle, harsh))
                 .filter(kind -> random.chance(0.5))
                 .forEach(kinds::add);
@@ -80,13 +77,11 @@ final class Nemesis {
             Clocks clocks = member.machine().clocks();
             clocks.stepWall(Math.max(0, furthestAheadMicros - clocks.aheadMicros()) * 1000);
         }
-        if (world.hasOwnStore()) {
-            world.nodes().setClocksAhead(furthestAheadMicros);
-        }
+        world.nodes().setClocksAhead(furthestAheadMicros);
     }
 
-    StoreFaults storeFaults() {
-        return storeFaults;
+    NodeFaults nodeFaults() {
+        return nodeFaults;
     }
 
     void strike() {
@@ -147,7 +142,6 @@ final class Nemesis {
 
     void noteClock(Machine machine) {
         furthestAheadMicros = Math.max(furthestAheadMicros, machine.clocks().aheadMicros());
-        purgeChecker.clocksDisagree();
     }
 
     private void drift() {
@@ -163,7 +157,6 @@ final class Nemesis {
         later(aWhile(), () -> {
             note(site, "is connected again");
             store.cutOff(site, false, false);
-            store.reconnect();
         });
     }
 

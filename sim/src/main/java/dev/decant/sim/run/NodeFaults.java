@@ -25,8 +25,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** What befalls Decant's own nodes. The faults crowd into one ring of one site, as only several in one group are a danger. */
-final class NodeFaults implements StoreFaults {
+/** What befalls the nodes. The faults crowd into one ring of one site, as only several in one group are a danger. */
+final class NodeFaults {
     private static final int MOST_HOLDERS = 5;
 
     private final Nemesis nemesis;
@@ -50,18 +50,17 @@ final class NodeFaults implements StoreFaults {
         catalogLoss = new CatalogLoss(store);
     }
 
-    @Override
-    public List<Runnable> stirring() {
+    /** Those that bring failed writes to light. */
+    List<Runnable> stirring() {
         return List.of(() -> store.stirCatalog(nemesis.anySite()), () -> store.surface(nemesis.anyRing()));
     }
 
-    @Override
-    public List<Runnable> gentle() {
+    /** Those for which no request may fail. */
+    List<Runnable> gentle() {
         return List.of(this::skew);
     }
 
-    @Override
-    public List<Runnable> harsh() {
+    List<Runnable> harsh() {
         return List.of(
                 () -> outage(List.of(anyNode()), SimulatedNode::kill),
                 () -> outage(List.of(anyNode()), SimulatedNode::cutPower),
@@ -205,22 +204,16 @@ final class NodeFaults implements StoreFaults {
         }
     }
 
-    @Override
-    public boolean mayEmpty(Storage storage) {
+    boolean mayExceed() {
         return mayExceed;
     }
 
-    @Override
-    public void empty(int site, Storage storage, boolean catchesUp) {
+    void empty(int site, Storage storage) {
         emptyDisks(store.nodesOf(LossesInMoves.ringOf(storage), site));
     }
 
-    @Override
-    public boolean forgetOwnFacts(int site, String table) {
-        return loseCatalog(site);
-    }
-
-    private boolean loseCatalog(int site) {
+    /** Says whether it did. */
+    boolean loseCatalog(int site) {
         boolean isLost = catalogLoss.strike(site);
         if (isLost) {
             outage(store.nodesOf(Backend.CATALOG, site), SimulatedNode::cutPower);

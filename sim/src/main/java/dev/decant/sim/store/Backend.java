@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** What a world stores its rows in, as its faults and checkers see it: the model of Cassandra, or Decant's own nodes. */
+/** What a world stores its rows in, as its faults and checkers see it. */
 public abstract class Backend {
     public static final String CATALOG = "catalog";
 
@@ -56,9 +56,7 @@ public abstract class Backend {
     public abstract Optional<Row> assured(int site, Storage storage, Key key);
 
     /** Whether some quorum of the site has the key's shard. If not, a read fails. */
-    public boolean isReadable(int site, Storage storage, Key key) {
-        return true;
-    }
+    public abstract boolean isReadable(int site, Storage storage, Key key);
 
     /** The most that a scan in the site can return. */
     public abstract List<Row> visible(int site, Storage storage);
@@ -72,18 +70,13 @@ public abstract class Backend {
     public abstract boolean isFenced(int site);
 
     /** Whether it was fenced while it had no catalog, and so has nobody to get one from. It then owes nothing, and knows nothing. */
-    public boolean isAbandoned(int site) {
-        return false;
-    }
+    public abstract boolean isAbandoned(int site);
 
     /** Whether what the first site sends is lost. The other direction is a link of its own. */
     public abstract void setCut(int from, int to, boolean isCut);
 
     /** What other sites send from now on takes this much longer to reach the ring in this site. */
     public abstract void setLag(String ring, int site, long nanos);
-
-    /** Tries again what a cut has held up. */
-    public abstract void reconnect();
 
     /** Ends every cut, lag and outage. What was lost stays lost. */
     public abstract void heal();

@@ -23,23 +23,9 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         /** A read at a majority of all replicas. */
         MEND,
         GATHER,
-        /** A read at every replica that repairs none. */
-        PEEK,
-        WRITE,
-        ERASE,
-        PURGE,
-        LOAD,
-        COMPARE,
-        MEASURE,
-        ROOM,
-        MARK,
-        CHANGES,
-        FENCE,
-        TELL
-    }
 
-    Call(Machine caller, Verb verb, Object target) {
-        this(caller, verb, target, List.of());
+        WRITE,
+        ERASE
     }
 
     /** The steps that it writes, if it writes facts. */

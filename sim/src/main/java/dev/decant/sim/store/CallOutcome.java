@@ -11,16 +11,14 @@ public enum CallOutcome {
     PARKED,
     /** Takes effect, and its answer is stuck until it is released. */
     ANSWER_PARKED,
-    /** Succeeds, with the least that it may: a write reaches one quorum of one site, and a bulk load copies nothing. */
+    /** Succeeds, with the least that it may: a write reaches two of its three replicas. */
     SKIMPED,
     /** Fails, and has no effect. */
     REFUSED,
     /** Takes full effect, but the answer is lost. */
     UNANSWERED,
-    /** Fails. A write lands on one replica, the one that reads avoid, and nothing sends it on. */
+    /** Fails. A write reaches one replica, when it is made to surface. */
     GHOST,
     /** Fails. Each part of a write lands on any replicas, at any later time, or never. */
-    SCATTERED,
-    /** Only in stories. A load uses just the replica that reads avoid, of both storages. A measure is the median of those that are not silent. */
-    LOPSIDED
+    SCATTERED
 }

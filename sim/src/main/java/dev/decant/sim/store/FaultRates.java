@@ -12,11 +12,8 @@ import java.time.Duration;
  * @param lateness how long after it failed a write may still arrive
  * @param pauses the share of calls at which the caller pauses
  * @param longestPause the longest such pause
- * @param misses how often a replica misses a write that succeeds, or a bulk load misses a row
- * @param lostHints how often what a replica or a site missed is never sent again
- * @param wander how often a read asks the replica that reads usually leave alone
+ * @param misses how often a replica misses a write that succeeds
  * @param lostRings how often a wakeup channel does not ring
- * @param pageBytes a page of several rows fails above this size
  */
 public record FaultRates(
         double ragged,
@@ -26,21 +23,16 @@ public record FaultRates(
         double pauses,
         Duration longestPause,
         double misses,
-        double lostHints,
-        double wander,
-        double lostRings,
-        long pageBytes) {
+
+        double lostRings) {
 
     private static final Duration BRIEF = Duration.ofMillis(5);
-    private static final long CASSANDRA_PAGE_BYTES = 16 << 20;
 
-    /** Nothing fails, and nothing disturbs a write that landed on one replica. */
-    public static final FaultRates NONE =
-            new FaultRates(0.1, BRIEF, 0, BRIEF, 0, BRIEF, 0, 0, 0, 0, CASSANDRA_PAGE_BYTES);
+    /** Nothing fails. */
+    public static final FaultRates NONE = new FaultRates(0.1, BRIEF, 0, BRIEF, 0, BRIEF, 0, 0);
 
-    /** No call fails, but replicas differ and reads go anywhere. */
-    public static final FaultRates CHOPPY =
-            new FaultRates(0.5, BRIEF, 0, BRIEF, 0, BRIEF, 0.3, 0, 0.6, 0, CASSANDRA_PAGE_BYTES);
+    /** No call fails, but replicas differ . */
+    public static final FaultRates CHOPPY = new FaultRates(0.5, BRIEF, 0, BRIEF, 0, BRIEF, 0.3, 0);
 
     /** Each kind of trouble is often absent, since one that is always there hides the races of the others. */
     public static FaultRates draw(SeededRandom random) {
@@ -52,19 +44,6 @@ public record FaultRates(
                 random.oneOf(0.0, 0.0005, 0.003),
                 Duration.ofSeconds(random.oneOf(2, 20, 90)),
                 random.oneOf(0.0, 0.05, 0.4),
-                random.oneOf(0.0, 0.1, 1.0),
-                random.oneOf(0.0, 0.01, 0.6),
-                random.oneOf(0.0, 0.2, 1.0),
-                random.oneOf(CASSANDRA_PAGE_BYTES, CASSANDRA_PAGE_BYTES, 40L));
-    }
-
-    /** The store's limit on a page is no fault, so it stays. */
-    public FaultRates calmed() {
-        return NONE.withPageBytes(pageBytes);
-    }
-
-    public FaultRates withPageBytes(long bytes) {
-        return new FaultRates(
-                ragged, stall, failures, lateness, pauses, longestPause, misses, lostHints, wander, lostRings, bytes);
+                random.oneOf(0.0, 0.2, 1.0));
     }
 }

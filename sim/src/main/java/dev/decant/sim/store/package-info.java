@@ -1,5 +1,2 @@
-/**
- * A quorum store with three replicas in each site, behind the ports of the real one. It does the worst that their
- * contracts allow, as often as the {@link dev.decant.sim.store.FaultRates} says.
- */
+/** The store as faults and checkers see it: the calls to its ports, and what may become of them. */
 package dev.decant.sim.store;

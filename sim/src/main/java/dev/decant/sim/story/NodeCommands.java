@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The commands of a story that act on Decant's own nodes. Those of the model of Cassandra mean the nearest real thing. */
+/** The commands of a story that act on  nodes. */
 final class NodeCommands {
     private static final Duration TIME_TO_JOIN = Duration.ofSeconds(20);
 
@@ -41,7 +41,7 @@ final class NodeCommands {
             case "wire" -> traps.awaitNext(wire.set(words));
             case "unwire" -> wire.clear();
             case "kill" -> ringIn(words).forEach(SimulatedNode::kill);
-            case "lose-logs" -> rejoin(ringIn(words).subList(0, words.number("replicas", 1)), SimulatedNode::cutPower);
+            case "reboot" -> rejoin(ringIn(words).subList(0, words.number("replicas", 1)), SimulatedNode::cutPower);
             case "lose-disks" -> rejoin(ringIn(words), SimulatedNode::empty);
             case "copy-disks" -> ringIn(words).forEach(this::copy);
             case "put-back" -> rejoin(List.copyOf(copies.keySet()), this::putBack);
@@ -50,8 +50,8 @@ final class NodeCommands {
                 store.surface(words.word(1));
                 stage.world().runFor(ofMillis(500));
             }
-            case "lose-hints" -> {}
-            default -> throw new IllegalArgumentException("the own store has no command " + words.verb());
+            case "lose-site-catalog" -> store.loseSiteCatalog(stage.site(words.after("in")));
+            default -> throw new IllegalArgumentException("no such command: " + words.verb());
         }
     }
 

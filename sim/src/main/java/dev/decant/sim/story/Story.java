@@ -25,8 +25,6 @@ public final class Story {
     /** How the last line begins if a check has failed. */
     public static final String BROKEN = "  BROKEN ";
 
-    private static final Duration START_UP = Duration.ofSeconds(2);
-
     /** No trap can stop the pulls that have reached their senders before the story begins. */
     private static final Duration FIRST_PULLS_END = Duration.ofSeconds(10);
 
@@ -83,14 +81,13 @@ public final class Story {
         world = stage.world();
         requests = new Requests(stage);
         traps = new CallTraps(stage);
-        faults = new Faults(
-                stage, traps, world.hasOwnStore() ? new NodeCommands(stage, traps)::run : new RingCommands(stage)::run);
-        ending = new RecoveryChecks(stage.invariantChecker(), stage.client(), stage.purgeChecker());
+        faults = new Faults(stage, traps, new NodeCommands(stage, traps)::run);
+        ending = new RecoveryChecks(stage.invariantChecker(), stage.client());
         world.backend().setFaultInjector(traps);
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
         }
-        world.runFor(world.hasOwnStore() ? FIRST_PULLS_END : START_UP);
+        world.runFor(FIRST_PULLS_END);
     }
 
     private void act(StoryCommand words) {
@@ -150,9 +147,7 @@ public final class Story {
     }
 
     private void end() {
-        if (world.hasOwnStore()) {
-            faults.run(StoryCommand.of("unwire"));
-        }
+        faults.run(StoryCommand.of("unwire"));
         ending.heal();
         Optional<Storage> primary = requireNonNull(ending.run().get(StoryWorld.TABLE));
         say("every promise held; the table "

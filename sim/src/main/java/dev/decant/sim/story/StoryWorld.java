@@ -8,52 +8,35 @@ import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
 import dev.decant.sim.check.InvariantChecker;
-import dev.decant.sim.check.PurgeChecker;
 import dev.decant.sim.nodes.OwnStore;
-import dev.decant.sim.store.FaultRates;
 import dev.decant.store.format.Group;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Where a story plays: a world with no random faults, one table, production's limits, and the same checks as a random run. */
-record StoryWorld(
-        World world,
-        Deployment deployment,
-        InvariantChecker invariantChecker,
-        Client client,
-        PurgeChecker purgeChecker) {
+record StoryWorld(World world, Deployment deployment, InvariantChecker invariantChecker, Client client) {
     static final String TABLE = "t";
 
-    private record StoryLimits(int logBacklog, Duration roundRest, long smallTableBytes) implements Limits {
-        @Override
-        public Duration repairRound() {
-            return roundRest.multipliedBy(2);
-        }
-    }
+    private record StoryLimits(int logBacklog, long smallTableBytes) implements Limits {}
 
     private record NodeLimits(long logBytes, int leastFileBytes) implements StoreLimits {}
 
     static StoryWorld of(long seed, StoryCommand deploy) {
-        boolean bulk = deploy.has("bulk");
+
         List<String> sites = List.of(deploy.word(1).split(","));
-        World world = deploy.has("own")
-                ? founded(seed, sites, deploy)
-                : new World(seed, sites, Map.of("hot", bulk, "cold", bulk));
-        world.backend().setFaultRates(FaultRates.NONE.withPageBytes(deploy.number("page-bytes", Integer.MAX_VALUE)));
+        World world = founded(seed, sites, deploy);
+
         Limits limits = new StoryLimits(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
-                deploy.duration("round-rest", Limits.STANDARD.roundRest()),
                 deploy.number("small-table", (int) Limits.STANDARD.smallTableBytes()));
         Deployment deployment = new Deployment(
                 world,
                 new Deployment.Shape(
                         deploy.number("servers", 2), deploy.number("movers", 1), Duration.ofSeconds(10), limits));
         InvariantChecker invariantChecker = new InvariantChecker(deployment);
-        return new StoryWorld(
-                world, deployment, invariantChecker, new Client(invariantChecker), new PurgeChecker(deployment));
+        return new StoryWorld(world, deployment, invariantChecker, new Client(invariantChecker));
     }
 
     private static World founded(long seed, List<String> sites, StoryCommand deploy) {

@@ -36,15 +36,13 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.Backend;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.FaultRates;
-import dev.decant.sim.store.Ring;
-import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -97,7 +95,7 @@ class BatchTest {
     private Deployment deployment;
 
     private void start(long seed) {
-        world = new World(seed, List.of("east", "west"), Map.of("hot", true, "cold", true));
+        world = World.small(seed, List.of("east", "west"));
         deployment = new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), NARROW));
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.ORDERED && detail.startsWith("MOVE")) {
@@ -138,7 +136,7 @@ class BatchTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void outlivesItsServerAndEveryMover(long seed) {
         start(seed);
-        world.store().setFaultRates(FaultRates.CHOPPY);
+        world.backend().setFaultRates(FaultRates.CHOPPY);
         apply(EAST, allToCold());
         for (int crash = 0; crash < 12; crash++) {
             SimulatedProcess<?> victim =
@@ -175,12 +173,12 @@ class BatchTest {
     @Test
     void aPlanThatFailedHalfWayAndIsAppliedWithAnotherCommentLosesNoLine() {
         start(1);
-        world.store()
+        world.backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
                         .filter(it ->
                                 call.verb() == Call.Verb.WRITE && call.target().equals("batches")));
         assertThatThrownBy(() -> apply(EAST, allToCold())).hasCauseInstanceOf(Unavailable.class);
-        world.store().setFaultInjector(call -> Optional.empty());
+        world.backend().setFaultInjector(call -> Optional.empty());
         apply(EAST, "# second try\n" + allToCold());
         await(() -> status(EAST).state() == State.DONE);
 
@@ -197,7 +195,7 @@ class BatchTest {
                 .machine()
                 .clocks()
                 .stepWall(Duration.ofHours(1).toNanos());
-        world.store().ring(Store.CATALOG).setLag(EAST, Duration.ofSeconds(20).toNanos());
+        world.backend().setLag(Backend.CATALOG, EAST, Duration.ofSeconds(20).toNanos());
         ask(WEST, server -> server.background().set(cappedAt(Optional.of(1L))));
         ask(EAST, server -> server.background().set(cappedAt(Optional.of(2L))));
         world.runFor(Duration.ofMinutes(2));
@@ -210,7 +208,7 @@ class BatchTest {
     @Test
     void badLinesAreNamedAndNothingStarts() {
         start(1);
-        world.store().ring("cold").setHealth(EAST, Ring.Health.FULL);
+        world.nodes().nodesOf("cold", EAST).forEach(node -> node.drive().setFull(true));
         String plan = "t0 shards=2\nnone shards=2\nt1 placement=nowhere\nt2 shards=3\nt3 placement=cold";
 
         // The simulator takes any failure but a refusal for a bug, so it is turned into a value first.
@@ -229,13 +227,13 @@ class BatchTest {
     void aDiskThatFillsLaterMakesMovesWaitAndSayWhy() {
         start(1);
         apply(EAST, allToCold());
-        world.store().ring("cold").setHealth(EAST, Ring.Health.FULL);
+        world.nodes().nodesOf("cold", EAST).forEach(node -> node.drive().setFull(true));
         world.runFor(Duration.ofSeconds(30));
 
         assertThat(status(WEST).progress().waitingFor().orElseThrow()).contains("would overfill cold");
         assertThat(table("t0").move().orElseThrow().step()).isEqualTo(Step.QUEUED);
 
-        world.store().heal();
+        world.backend().heal();
         awaitPurged(TABLES);
     }
 
@@ -389,7 +387,7 @@ class BatchTest {
         deployment.movers().forEach(mover -> mover.machine().crash());
         String id = ask(WEST, server -> server.repairs().start(Optional.empty()));
         world.runFor(Duration.ofSeconds(1));
-        world.store().loseSitePartitions(WEST);
+        world.nodes().loseSiteCatalog(WEST);
         deployment.movers().forEach(SimulatedProcess::restart);
         if (retired) {
             loseWest();
@@ -521,7 +519,7 @@ class BatchTest {
         pauseAt(driver, BatchTest::ordersACancel);
         cancelAndPromote(driver);
         IntSupplier facts =
-                () -> world.store().visible(EAST, Catalog.partitionOf("t0")).size();
+                () -> world.backend().visible(EAST, Catalog.partitionOf("t0")).size();
         int withoutIt = facts.getAsInt();
         driver.wake();
         world.runUntil(() -> facts.getAsInt() > withoutIt, Duration.ofMinutes(1));
@@ -573,7 +571,7 @@ class BatchTest {
         apply(EAST, ONE_HELD);
         String id = awaitHeld("t0");
         world.runFor(Duration.ofSeconds(5));
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         if (promotedBeyondIt) {
             ask(WEST, server -> server.moves().promote("t0", id));
             world.runFor(Duration.ofSeconds(10));
@@ -582,7 +580,7 @@ class BatchTest {
         world.runFor(Duration.ofMinutes(1));
         assertThat(status(EAST).state()).isEqualTo(State.CANCELLING);
         assertThat(status(EAST).progress().waitingFor().orElseThrow()).contains("west");
-        world.store().heal();
+        world.backend().heal();
         await(() -> status(EAST).hasEnded());
         assertThat(isOn("t0", "hot")).isTrue();
         world.runFor(Duration.ofMinutes(3));
@@ -595,7 +593,7 @@ class BatchTest {
     void aCancelThatFoundItsBatchsCancelUndoesNoLaterMoveWhenRepeated() {
         String id = cancelWhileTheWestMovesOn();
         ask(EAST, server -> server.moves().cancel("t0", id, true, "test"));
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofMinutes(3));
         Optional<?> primary = table("t0").primary();
 
@@ -611,7 +609,7 @@ class BatchTest {
     @Test
     void aMoveIsNotCountedAsCancelledIfAnotherSiteHasMovedOnFromIt() {
         cancelWhileTheWestMovesOn();
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofMinutes(3));
 
         assertThat(isOn("t0", "cold")).isTrue();
@@ -625,21 +623,21 @@ class BatchTest {
         apply(EAST, ONE_HELD.replace("1h", "0s"));
         String id = awaitHeld("t0");
         world.runFor(Duration.ofSeconds(5));
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         ask(WEST, server -> server.moves().promote("t0", id));
         world.runFor(Duration.ofSeconds(10));
         ask(EAST, server -> server.batches().cancel("b"));
         await(() -> table("t0").move().orElseThrow().order().kind() == Order.Kind.CANCEL);
-        world.store()
+        world.backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
                         .filter(it -> call.target().equals("unfinished-batches")));
-        world.store().heal();
+        world.backend().heal();
         for (int shards : List.of(2, 4)) {
             world.runFor(Duration.ofMinutes(3));
             move("t0", shards, Duration.ZERO);
         }
         world.runFor(Duration.ofMinutes(3));
-        world.store().setFaultInjector(call -> Optional.empty());
+        world.backend().setFaultInjector(call -> Optional.empty());
         await(() -> status(EAST).hasEnded());
 
         assertThat(isOn("t0", "hot")).isTrue();
@@ -667,14 +665,14 @@ class BatchTest {
                     Order.Terms.retaining(Duration.ZERO),
                     Optional.empty());
             switch (random.nextInt(6)) {
-                case 0, 1 -> world.store().replication().cutOff(WEST, true, true);
-                case 2 -> world.store().heal();
+                case 0, 1 -> world.backend().cutOff(WEST, true, true);
+                case 2 -> world.backend().heal();
                 case 3 -> any.ask(server -> server.moves().start(TableRef.named("t0"), next, "test"));
                 default -> any.ask(server -> server.moves().promote("t0", id));
             }
             world.runFor(Duration.ofMillis(10L << random.nextInt(11)));
         }
-        world.store().heal();
+        world.backend().heal();
         await(() -> status(EAST).hasEnded());
         Counts counts = status(EAST).progress().moves();
         world.runFor(Duration.ofMinutes(3));
@@ -691,7 +689,7 @@ class BatchTest {
         start(1);
         deployment.movers().forEach(mover -> mover.machine().crash());
         apply(EAST, ONE_HELD);
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         deployment.movers().forEach(SimulatedProcess::restart);
         await(() -> table("t0").move().isPresent());
         world.runFor(Duration.ofSeconds(5));
@@ -701,7 +699,7 @@ class BatchTest {
         world.runFor(Duration.ofSeconds(5));
         ask(EAST, server -> server.batches().cancel("b"));
         world.runFor(Duration.ofSeconds(10));
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofMinutes(3));
 
         assertThat(table("t0").primary().orElseThrow()).matches(it -> it.hasShape("hot", 8));
@@ -714,7 +712,7 @@ class BatchTest {
         apply(EAST, ONE_HELD);
         String id = awaitHeld("t0");
         world.runFor(Duration.ofSeconds(5));
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         deployment
                 .serversOf(WEST)
                 .forEach(
@@ -737,9 +735,9 @@ class BatchTest {
         String id = awaitHeld("t0");
         world.runFor(Duration.ofSeconds(5));
         SimulatedProcess<ServerRole> server = deployment.serversOf(WEST).get(0);
-        world.store().setFaultInjector(call -> {
+        world.backend().setFaultInjector(call -> {
             if (call.caller() == server.machine() && call.target().toString().startsWith("facts#t0")) {
-                world.store().setFaultInjector(any -> Optional.empty());
+                world.backend().setFaultInjector(any -> Optional.empty());
                 server.machine().pause(Duration.ofHours(1).toNanos());
             }
             return Optional.empty();
@@ -800,14 +798,14 @@ class BatchTest {
         await(() -> steps.stream().filter("consistent"::equals).count() >= 2);
         world.runFor(Duration.ofSeconds(5));
         if (!everySiteKnows) {
-            world.store().replication().cutOff(WEST, true, true);
+            world.backend().cutOff(WEST, true, true);
         }
         promoteByHand("t0");
         world.runFor(Duration.ofSeconds(15));
         Storage moved = table("t0").primary().orElseThrow();
         driver.wake();
         world.runFor(Duration.ofSeconds(15));
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofMinutes(2));
 
         assertThat(movesOrdered).filteredOn("t0"::equals).hasSize(2);
@@ -874,14 +872,14 @@ class BatchTest {
         apply(EAST, "batch b\nt0 placement=cold hold=true retain=0s");
         String id = awaitHeld("t0");
         world.runFor(Duration.ofSeconds(10));
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         assertThat(ask(WEST, server -> server.moves().pause("t0", id)).paused()).isTrue();
 
         ask(EAST, server -> server.batches().pause("b"));
         world.runFor(Duration.ofSeconds(20));
         ask(EAST, server -> server.batches().resume("b"));
         world.runFor(Duration.ofSeconds(20));
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofMinutes(1));
 
         assertThat(table("t0").move().orElseThrow().paused()).isTrue();
@@ -974,15 +972,15 @@ class BatchTest {
     @Test
     void anOrderThatSurfacesAfterItsLineWasRefusedMovesNothing() {
         start(1);
-        world.store()
+        world.backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.GHOST)
                         .filter(it -> !call.steps().isEmpty()));
         apply(EAST, "batch b\nt0 placement=cold retain=0s");
         world.runFor(Duration.ofSeconds(3));
         ask(EAST, server -> server.plans().placements().close("cold"));
         await(() -> status(EAST).progress().moves().refused() == 1);
-        world.store().setFaultInjector(call -> Optional.empty());
-        world.store().ring(Store.CATALOG).repair();
+        world.backend().setFaultInjector(call -> Optional.empty());
+        world.nodes().surface(Backend.CATALOG);
         world.runFor(Duration.ofMinutes(2));
 
         assertThat(table("t0").storages()).extracting(Storage::placement).containsExactly("hot");
@@ -1008,7 +1006,7 @@ class BatchTest {
     @Test
     void aCancelThatARetiredSiteNeverPassedOnStopsMovesWhoseStagesWereLost() {
         start(1);
-        world.store()
+        world.backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.SKIMPED)
                         .filter(it -> call.verb() == Call.Verb.WRITE
                                 && call.target().toString().startsWith("batch-items/")));
@@ -1033,7 +1031,7 @@ class BatchTest {
         start(1);
         apply(WEST, held());
         world.runFor(Duration.ofSeconds(10));
-        world.store()
+        world.backend()
                 .setFaultInjector(
                         call -> Optional.of(call.verb() == Call.Verb.WRITE ? CallOutcome.SKIMPED : CallOutcome.REFUSED)
                                 .filter(it -> call.verb() != Call.Verb.READ
@@ -1042,7 +1040,7 @@ class BatchTest {
         world.runFor(Duration.ofSeconds(3));
         loseWest();
         retireWest();
-        world.store().setFaultInjector(call -> Optional.empty());
+        world.backend().setFaultInjector(call -> Optional.empty());
         await(() -> status(EAST).state() == State.CANCELLED);
         world.runFor(Duration.ofMinutes(2));
 
@@ -1057,7 +1055,7 @@ class BatchTest {
         apply(EAST, allToCold());
         await(() -> status(EAST).progress().moves().promoted() > 0);
         deployment.movers().forEach(mover -> mover.machine().crash());
-        world.store().loseSitePartitions(EAST);
+        world.nodes().loseSiteCatalog(EAST);
         deployment.movers().forEach(SimulatedProcess::restart);
         awaitPurged(TABLES);
 
@@ -1070,7 +1068,7 @@ class BatchTest {
         deployment.movers().forEach(mover -> mover.machine().crash());
         apply(EAST, allToCold());
         eraseSharedItems(1);
-        world.store().loseSitePartitions(EAST);
+        world.nodes().loseSiteCatalog(EAST);
         world.runFor(Duration.ofSeconds(1));
         deployment.movers().forEach(SimulatedProcess::restart);
         await(() -> status(EAST).hasEnded());
@@ -1085,11 +1083,10 @@ class BatchTest {
         start(1);
         apply(EAST, held());
         world.runFor(Duration.ofSeconds(10));
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         ask(EAST, server -> server.batches().pause("b"));
         world.runFor(Duration.ofMinutes(1));
-        world.store().replication().loseHints();
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofSeconds(30));
 
         assertThat(status(WEST).state()).isEqualTo(State.PAUSED);
@@ -1101,7 +1098,7 @@ class BatchTest {
         start(1);
         apply(EAST, "batch b\nt0 placement=cold hold=true");
         awaitConsistentInEast();
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         promoteByHand("t0");
         await(() -> isOn("t0", "cold"));
         if (movedAgain) {
@@ -1110,7 +1107,7 @@ class BatchTest {
         world.runFor(Duration.ofMinutes(1));
         assertThat(status(EAST).state()).isEqualTo(State.RUNNING);
 
-        world.store().heal();
+        world.backend().heal();
         await(() -> status(EAST).state() == State.DONE);
         assertThat(status(EAST).progress().moves().promoted()).isEqualTo(1);
     }
@@ -1120,13 +1117,13 @@ class BatchTest {
         start(1);
         apply(EAST, "batch b\nt0 placement=cold hold=true");
         awaitConsistentInEast();
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         promoteByHand("t0");
         await(() -> isOn("t0", "cold"));
         String later = move("t0", 2, Duration.ZERO);
         ask(EAST, server -> server.moves().pause("t0", later));
         deployment.movers().forEach(mover -> mover.machine().crash());
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofSeconds(30));
         deployment.movers().forEach(SimulatedProcess::restart);
         world.runFor(Duration.ofMinutes(3));
@@ -1142,17 +1139,19 @@ class BatchTest {
         start(1);
         apply(EAST, "batch b\nt0 placement=cold hold=true");
         awaitConsistentInEast();
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         promoteByHand("t0");
         await(() -> isOn("t0", "cold"));
         String later = move("t0", 2, Duration.ZERO);
         ask(EAST, server -> server.moves().pause("t0", later));
         deployment.movers().forEach(mover -> mover.machine().crash());
-        world.store().heal();
+        world.backend().heal();
         world.runFor(Duration.ofSeconds(30));
         List.of(EAST, WEST)
-                .forEach(site ->
-                        world.store().loseDisks(site, table("t0").primary().orElseThrow(), false));
+                .forEach(site -> world.nodes().nodesOf("cold", site).forEach(node -> {
+                    node.empty();
+                    node.restart();
+                }));
         deployment.movers().forEach(SimulatedProcess::restart);
         await(() -> status(EAST).state() == State.DONE);
 
@@ -1169,7 +1168,7 @@ class BatchTest {
         world.runFor(Duration.ofSeconds(5));
         deployment.movers().forEach(mover -> mover.machine().crash());
         eraseSharedItems(2);
-        world.store().loseSitePartitions(EAST);
+        world.nodes().loseSiteCatalog(EAST);
         world.runFor(Duration.ofSeconds(1));
         ask(EAST, server -> server.batches().resume("b"));
         deployment.movers().forEach(SimulatedProcess::restart);
@@ -1190,7 +1189,7 @@ class BatchTest {
         String promoted = table("t0").move().orElseThrow().id();
         ask(EAST, server -> server.moves().changePauses("t0", promoted, it -> it.followBatch(1, true)));
         eraseSharedItems(9);
-        world.store().loseSitePartitions(EAST);
+        world.nodes().loseSiteCatalog(EAST);
         world.runFor(Duration.ofSeconds(1));
         deployment.movers().forEach(SimulatedProcess::restart);
         await(() -> status(EAST).hasEnded());
@@ -1212,18 +1211,17 @@ class BatchTest {
         world.runFor(Duration.ofMinutes(2));
         assertThat(isOn("t0", "cold")).isTrue();
         deployment.movers().forEach(mover -> mover.machine().crash());
-        world.store().replication().cutOff(WEST, true, true);
+        world.backend().cutOff(WEST, true, true);
         String id = table("t0").move().orElseThrow().id();
         ask(EAST, server -> server.moves().cancel("t0", id, true, "test"));
         world.runFor(Duration.ofSeconds(30));
-        world.store().replication().loseHints();
-        world.store().replication().cutOff(WEST, false, false);
+        world.backend().cutOff(WEST, false, false);
         List<SimulatedProcess<?>> east = deployment.movers().stream()
                 .filter(it -> it.site() == EAST)
                 .<SimulatedProcess<?>>map(it -> it)
                 .toList();
         IntSupplier facts =
-                () -> world.store().visible(EAST, Catalog.partitionOf("t0")).size();
+                () -> world.backend().visible(EAST, Catalog.partitionOf("t0")).size();
         int switchedAndConfirmed = facts.getAsInt() + 2;
         east.forEach(SimulatedProcess::restart);
         world.runUntil(() -> facts.getAsInt() >= switchedAndConfirmed, Duration.ofMinutes(2));
@@ -1292,7 +1290,7 @@ class BatchTest {
     /** Returns as the driver reads the items. */
     private Machine applyAndFindDriver(String plan) {
         List<Machine> readers = new ArrayList<>();
-        world.store().setFaultInjector(call -> {
+        world.backend().setFaultInjector(call -> {
             if (call.verb() == Call.Verb.READ && call.target().toString().startsWith("batch-items/")) {
                 readers.add(call.caller());
             }
@@ -1304,11 +1302,11 @@ class BatchTest {
     }
 
     private void pauseAt(Machine machine, Predicate<Call> moment) {
-        world.store().setFaultInjector(call -> {
+        world.backend().setFaultInjector(call -> {
             if (call.caller() != machine || !moment.test(call)) {
                 return Optional.empty();
             }
-            world.store().setFaultInjector(any -> Optional.empty());
+            world.backend().setFaultInjector(any -> Optional.empty());
             machine.pause(Duration.ofHours(1).toNanos());
             return Optional.of(CallOutcome.HELD);
         });

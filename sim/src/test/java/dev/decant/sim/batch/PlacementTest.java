@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
-import dev.decant.mover.config.Placement;
-import dev.decant.operations.batch.InvalidPlan;
-import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.TableCommands.Created;
@@ -23,17 +20,14 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
+import dev.decant.sim.store.Backend;
 import dev.decant.sim.store.CallOutcome;
-import dev.decant.sim.store.Store;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Which placements take tables, on the production roles in two simulated sites. */
 class PlacementTest {
@@ -41,69 +35,9 @@ class PlacementTest {
     private static final int WEST = 1;
     private static final Order.Terms BRIEFLY = Order.Terms.retaining(Duration.ZERO);
 
-    private final World world =
-            new World(1, List.of("east", "west"), Map.of("hot", true, "cold", true, "builder", true));
+    private final World world = World.small(1, List.of("east", "west"));
     private final Deployment deployment =
             new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), Limits.STANDARD));
-
-    @Test
-    void noOrderPutsATableOnTheBuilders() {
-        create(EAST, "t", "hot");
-        world.runFor(Duration.ofSeconds(5));
-
-        assertThatThrownBy(() -> create(WEST, "u", "builder")).hasMessageContaining("one of: cold, hot");
-        assertThatThrownBy(() -> move(WEST, "t", "builder")).hasMessageContaining("one of: cold, hot");
-        assertThatThrownBy(() ->
-                        ask(WEST, server -> server.batches().apply(MovePlan.parse("t placement=builder"), "test")))
-                .hasCauseInstanceOf(InvalidPlan.class);
-        assertThatThrownBy(() -> ask(
-                        WEST, server -> server.plans().placements().add(new Placement("spare@builder", false, false))))
-                .hasMessageContaining("only builds files");
-    }
-
-    @Test
-    void aTableThatIsOnTheBuildersCanLeave() {
-        orderAsAnEarlierVersion(1, Optional.empty(), Step.PROMOTED);
-        assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("builder");
-
-        move(WEST, "t", "hot");
-        world.runFor(Duration.ofMinutes(2));
-        assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("hot");
-    }
-
-    @Test
-    void aMoveOffTheBuildersCanBeCancelledButNotRolledBack() {
-        orderAsAnEarlierVersion(1, Optional.empty(), Step.PROMOTED);
-        String held = move(WEST, "t", "cold", new Order.Terms(Duration.ZERO, true, 0, ""));
-        ask(WEST, server -> server.moves().cancel("t", held, true, "test"));
-        world.runFor(Duration.ofSeconds(15));
-        String promoted = move(WEST, "t", "hot", Order.Terms.retaining(Duration.ofDays(1)));
-        world.runFor(Duration.ofSeconds(15));
-
-        assertThatThrownBy(() -> ask(WEST, server -> server.moves().cancel("t", promoted, true, "test")))
-                .hasMessageContaining("builders");
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"QUEUED", "CREATED", "MIRRORING", "COPIED", "CONSISTENT"})
-    void aMoveToTheBuildersThatAnEarlierVersionOrderedIsStopped(Step reached) {
-        create(EAST, "t", "hot");
-        world.runFor(Duration.ofSeconds(5));
-        orderAsAnEarlierVersion(2, table("t").primary(), reached);
-        world.runFor(Duration.ofMinutes(1));
-
-        assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("hot");
-    }
-
-    @Test
-    void aCreationOnTheBuildersThatAnEarlierVersionOrderedGoesElsewhere() {
-        orderAsAnEarlierVersion(1, Optional.empty(), Step.MIRRORING);
-        world.runFor(Duration.ofMinutes(1));
-
-        assertThat(table("t").storages())
-                .hasSize(1)
-                .noneMatch(it -> it.placement().equals("builder"));
-    }
 
     @Test
     void aServerThatIsPausedThroughARemovalPutsNoTableThere() {
@@ -137,25 +71,25 @@ class PlacementTest {
                 rank,
                 first.kind(),
                 Optional.empty(),
-                Optional.of(rank.newStorage("hot", 1)),
+                Optional.of(rank.newStorage("hot", 1).spreadOver(world.nodes().groupsOf("hot"))),
                 first.terms(),
                 first.origin());
         world.await(access.factWriter().place("t", new Fact.Reached(rival, Step.MIRRORING)));
         world.runFor(Duration.ofMinutes(2));
 
         assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("hot");
-        assertThat(world.store().visible(WEST, rival.target().orElseThrow())).hasSize(2);
+        assertThat(world.backend().visible(WEST, rival.target().orElseThrow())).hasSize(2);
     }
 
     /** The order is for the table t on cold. */
     private <T> void pauseThroughARemoval(Function<ServerRole, CompletableFuture<T>> order) {
         world.runFor(Duration.ofSeconds(5));
         Machine west = deployment.serversOf(WEST).get(0).machine();
-        world.store().setFaultInjector(call -> {
+        world.backend().setFaultInjector(call -> {
             if (call.caller() != west || !call.target().equals("open-orders")) {
                 return Optional.empty();
             }
-            world.store().setFaultInjector(any -> Optional.empty());
+            world.backend().setFaultInjector(any -> Optional.empty());
             west.pause(Duration.ofHours(1).toNanos());
             return Optional.of(CallOutcome.HELD);
         });
@@ -178,11 +112,11 @@ class PlacementTest {
         create(EAST, "t", "hot");
         world.runFor(Duration.ofSeconds(5));
         Machine west = deployment.serversOf(WEST).get(0).machine();
-        world.store()
+        world.backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
                         .filter(it -> call.caller() == west && call.target().equals("placements")));
         ask(EAST, server -> server.plans().remove("cold"));
-        world.store().setFaultInjector(call -> Optional.empty());
+        world.backend().setFaultInjector(call -> Optional.empty());
 
         assertThatThrownBy(() -> create(WEST, "u", "cold")).hasMessageEndingWith("one of: hot");
         assertThatThrownBy(() -> move(WEST, "t", "cold")).hasMessageEndingWith("one of: hot");
@@ -191,7 +125,7 @@ class PlacementTest {
     @Test
     void aRemovalCountsATableThatItsSiteHasNotHeardOf() {
         world.runFor(Duration.ofSeconds(5));
-        world.store().ring(Store.CATALOG).setLag(EAST, Duration.ofMinutes(1).toNanos());
+        world.backend().setLag(Backend.CATALOG, EAST, Duration.ofMinutes(1).toNanos());
         create(WEST, "t", "cold");
 
         assertThatThrownBy(() -> ask(EAST, server -> server.plans().remove("cold")))
@@ -234,23 +168,6 @@ class PlacementTest {
 
     private void create(int site, String table, String placement) {
         ask(site, server -> server.tables().create(table, placement, 1, Optional.empty(), "test"));
-    }
-
-    /** Orders the table t to the builders. */
-    private void orderAsAnEarlierVersion(int number, Optional<Storage> from, Step first) {
-        Ports ports = world.ports(world.boot("earlier", "east"), (event, subject, detail) -> {});
-        OrderRank rank = OrderRank.of(1, number, OrderRank.newId(ports.loop()));
-        Order order = new Order(
-                rank,
-                from.isEmpty() ? Order.Kind.CREATION : Order.Kind.MOVE,
-                from,
-                Optional.of(rank.newStorage("builder", 1)),
-                BRIEFLY,
-                new Order.Origin("east", "test", 0, ""));
-        world.await(CatalogAccess.open(ports, Limits.STANDARD, "earlier")
-                .factWriter()
-                .place("t", new Fact.Reached(order, first)));
-        world.runFor(Duration.ofSeconds(15));
     }
 
     private void move(int site, String table, String placement) {

@@ -93,7 +93,7 @@ class SimulatedPortsTest {
 
     @Test
     void callsOvertakeEachOtherAndAreServedAfterTheyFailButNeverTwice() {
-        store.setFaultRates(new FaultRates(0.4, ofMillis(50), 0.5, ofSeconds(30), 0, ofSeconds(1), 0, 0, 0, 0, 1));
+        store.setFaultRates(new FaultRates(0.4, ofMillis(50), 0.5, ofSeconds(30), 0, ofSeconds(1), 0, 0));
         List<Byte> served = new ArrayList<>();
         Set<Byte> failed = new HashSet<>();
         Set<Byte> servedLate = new HashSet<>();

@@ -16,7 +16,6 @@ import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
 import dev.decant.sim.check.InvariantChecker;
-import dev.decant.sim.check.PurgeChecker;
 import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
@@ -47,7 +46,7 @@ public final class StoreWorld {
         deployment = new Deployment(world, new Deployment.Shape(2, 1, shape.lease(), limits));
         InvariantChecker checker = new InvariantChecker(deployment);
         client = new Client(checker);
-        ending = new RecoveryChecks(checker, client, new PurgeChecker(deployment));
+        ending = new RecoveryChecks(checker, client);
         world.runFor(ofSeconds(2));
     }
 
