@@ -12,6 +12,7 @@ import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
 import dev.decant.lab.faults.scenario.SilentNode;
+import dev.decant.lab.faults.scenario.SiteReboot;
 import dev.decant.lab.faults.scenario.SiteRetirement;
 import dev.decant.lab.faults.scenario.Soak;
 import dev.decant.lab.faults.scenario.StrandedWrites;
@@ -49,6 +50,7 @@ public enum Scenario {
     RETIRE(ScenarioClusterShape.SPARE_SITE, SiteRetirement::run),
     BACKLOG(ScenarioClusterShape.REPLICAS, BacklogScenarios::backlog),
     RUSH(ScenarioClusterShape.REPLICAS, BacklogScenarios::rush),
+    SITE_REBOOT(ScenarioClusterShape.REPLICAS, SiteReboot::run),
     FLAPPING(ScenarioClusterShape.RINGS, NetworkScenarios::flapping),
     CLOCKS(ScenarioClusterShape.RINGS, NetworkScenarios::clocks),
     NEW_CREDENTIALS(ScenarioClusterShape.SECURE, CredentialChange::run),

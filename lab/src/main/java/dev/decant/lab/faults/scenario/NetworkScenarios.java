@@ -2,6 +2,7 @@ package dev.decant.lab.faults.scenario;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
+import dev.decant.cluster.ClusterShape;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioLength;
 import dev.decant.lab.faults.ScenarioRun;
@@ -10,11 +11,14 @@ import dev.decant.lab.load.Move;
 import dev.decant.lab.load.RetryingCalls;
 import dev.decant.lab.load.Stats;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Sites that hear each other late or never, and clocks that disagree. */
 public final class NetworkScenarios {
+    private static final Duration AGREE_WITHIN = Duration.ofMinutes(1);
 
     private NetworkScenarios() {}
 
@@ -103,10 +107,26 @@ public final class NetworkScenarios {
 
         run.cluster().heal();
         long healed = System.nanoTime();
+        // On a thread of its own, so that neither wait gives the other more time.
+        CompletableFuture<Duration> agreement =
+                CompletableFuture.supplyAsync(() -> timeToAgree(run), task -> new Thread(task).start());
         subject.await(move, "purged");
         run.note("it was purged %.1f s after healing".formatted((System.nanoTime() - healed) / 1e9));
         run.pass(0, 30);
         run.expectServed("after healing", run.sample(), 0.999);
+        run.note("the sites were known to agree %.1f s after healing"
+                .formatted(agreement.join().toMillis() / 1e3));
+        run.demand(agreement.join().compareTo(AGREE_WITHIN) <= 0, "the sites took over a minute to agree");
+    }
+
+    /** Until the cluster says that every site has all that was acknowledged before this call. */
+    private static Duration timeToAgree(ScenarioRun run) {
+        Instant began = Instant.now();
+        for (String placement : ClusterShape.PLACEMENTS) {
+            run.await(
+                    "the sites to agree", () -> run.load().agreedUpTo(placement).isAfter(began));
+        }
+        return Duration.between(began, Instant.now());
     }
 
     /** Cuts come and go, some of them one-way, some too brief for Cassandra to notice and some long enough to lose bytes. */
