@@ -18,9 +18,6 @@
     <module>os</module>
     <module>budget</module>
     <module>wire</module>
-    <module>bulk</module>
-    <module>node</module>
-    <module>cassandra</module>
     <module>client</module>
     <module>server</module>
     <module>storage</module>
@@ -42,7 +39,6 @@
     <argLine/>
 
     <archunit.version>1.4.2</archunit.version>
-    <cassandra.version>5.0.9</cassandra.version>
     <driver.version>4.19.4</driver.version>
     <jackson.version>2.21.9</jackson.version>
     <logback.version>1.5.38</logback.version>

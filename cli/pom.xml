@@ -96,23 +96,15 @@
       <!-- The report covers only direct dependencies. -->
       <dependencies>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-protocol</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-store</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-wire</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-storage</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-mover</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-operations</artifactId><version>${project.version}</version></dependency>
-        <dependency><groupId>dev.decant</groupId><artifactId>decant-bulk</artifactId><version>${project.version}</version></dependency>
-        <dependency><groupId>dev.decant</groupId><artifactId>decant-cassandra</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-server</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-client</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-cluster</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-sim</artifactId><version>${project.version}</version></dependency>
-        <dependency>
-          <groupId>dev.decant</groupId>
-          <artifactId>decant-node</artifactId>
-          <version>${project.version}</version>
-          <scope>provided</scope>
-          <exclusions>
-            <exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion>
-          </exclusions>
-        </dependency>
       </dependencies>
     </profile>
     <profile>

@@ -38,18 +38,5 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.84</version>
     </dependency>
-    <dependency>
-      <!-- Only so that it is built first: storage nodes run on a class path of their own. -->
-      <groupId>dev.decant</groupId>
-      <artifactId>decant-node</artifactId>
-      <version>${project.version}</version>
-      <scope>provided</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
   </dependencies>
 </project>

@@ -21,7 +21,6 @@
     <dependency>
       <groupId>net.java.dev.jna</groupId>
       <artifactId>jna</artifactId>
-      <!-- The one that Cassandra brings. -->
       <version>5.13.0</version>
     </dependency>
   </dependencies>

@@ -20,22 +20,12 @@
     </dependency>
     <dependency>
       <groupId>dev.decant</groupId>
-      <artifactId>decant-cassandra</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.decant</groupId>
       <artifactId>decant-os</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.decant</groupId>
       <artifactId>decant-wire</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.decant</groupId>
-      <artifactId>decant-bulk</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -21,11 +21,6 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <!-- Storage nodes have a class path of their own, with the versions that Cassandra pins. -->
-      <directory>../node/target/lib</directory>
-      <outputDirectory>lib/node</outputDirectory>
-    </fileSet>
-    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
@@ -40,26 +35,6 @@
     <file>
       <source>../lab/target/decant-lab-${project.version}-release.jar</source>
       <outputDirectory>lib</outputDirectory>
-    </file>
-    <file>
-      <source>../protocol/target/decant-protocol-${project.version}.jar</source>
-      <outputDirectory>lib/node</outputDirectory>
-    </file>
-    <file>
-      <source>../os/target/decant-os-${project.version}.jar</source>
-      <outputDirectory>lib/node</outputDirectory>
-    </file>
-    <file>
-      <source>../budget/target/decant-budget-${project.version}.jar</source>
-      <outputDirectory>lib/node</outputDirectory>
-    </file>
-    <file>
-      <source>../bulk/target/decant-bulk-${project.version}.jar</source>
-      <outputDirectory>lib/node</outputDirectory>
-    </file>
-    <file>
-      <source>../node/target/decant-node-${project.version}.jar</source>
-      <outputDirectory>lib/node</outputDirectory>
     </file>
   </files>
 </assembly>

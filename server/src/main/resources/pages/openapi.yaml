@@ -1050,17 +1050,15 @@ components:
         waitingFor: {type: array, items: {type: string}, description: The sites that a retirement under way still needs.}
     Node:
       type: object
-      required: [name, site, ring, state, stale, usedBytes, freeBytes, requestsPerSecond, hintBytes, pendingCompactions, filesSetAside]
+      required: [name, site, ring, state, usedBytes, freeBytes, requestsPerSecond, pendingCompactions, filesSetAside]
       properties:
         name: {type: string}
         site: {type: string}
         ring: {type: string}
         state: {enum: [up, catching-up, down]}
-        stale: {type: boolean, description: "No node of its ring answers in this site, so this is the last that was heard."}
         usedBytes: {type: [integer, "null"]}
         freeBytes: {type: [integer, "null"]}
         requestsPerSecond: {type: [integer, "null"], description: The reads and writes that it serves as a replica.}
-        hintBytes: {type: [integer, "null"], description: The writes that it keeps for other nodes.}
         pendingCompactions: {type: [integer, "null"]}
         filesSetAside: {type: [integer, "null"], description: The damaged files that wait for an operator.}
     Status:

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Arrows point only down. Maven keeps modules from forming a cycle, but lets each see all that lies below it, and this
- * narrows that. It lives here because cli/ sees every module but node/.
+ * narrows that. It lives here because cli/ sees every module .
  */
 class ArchitectureTest {
     private static final JavaClasses DECANT =
@@ -36,14 +36,12 @@ class ArchitectureTest {
             os           | os
             wire         | wire store protocol
             budget       | budget protocol
-            bulk         | bulk protocol
-            cassandra    | cassandra bulk protocol
-            server       | server wire cassandra bulk os operations mover store protocol
+            server       | server wire os operations mover store protocol
             storage      | storage server wire budget os store protocol
             sim          | sim operations mover store protocol
-            cluster      | cluster storage client server wire cassandra bulk os mover store protocol
-            lab          | lab cluster storage sim client server wire cassandra bulk os operations mover store protocol
-            cli.verb     | cli.verb cli.file cli.terminal client storage server wire cassandra mover store protocol
+            cluster      | cluster storage client server wire os mover store protocol
+            lab          | lab cluster storage sim client server wire os operations mover store protocol
+            cli.verb     | cli.verb cli.file cli.terminal client storage server wire mover store protocol
             cli.file     | cli.file cli.terminal client
             cli.terminal | cli.terminal client
             """)
@@ -90,10 +88,9 @@ class ArchitectureTest {
         }
     }
 
-    /** By the sources, so that the node's classes count too. */
     @Test
     void noTwoClassesOnTheServersSideShareAName() throws IOException {
-        String modules = "protocol|mover|operations|bulk|cassandra|node|server|wire|os";
+        String modules = "protocol|mover|operations|server|wire|os";
         try (Stream<Path> sources = Files.find(
                 Path.of(".."),
                 16,
@@ -103,25 +100,13 @@ class ArchitectureTest {
     }
 
     @Test
-    void onlyTheAdaptersAndTheLabSpeakCql() {
+    void onlyTheUpgradeSpeaksCql() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages(packages("cassandra"), packages("cluster"), packages("lab"))
+                .resideOutsideOfPackages(packages("upgrade"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("com.datastax..")
-                .check(DECANT);
-    }
-
-    /** {@code BackDoorsTest} narrows that inside node/. */
-    @Test
-    void onlyTheNodeUsesCassandrasServer() {
-        noClasses()
-                .that()
-                .resideOutsideOfPackage(packages("node"))
-                .should()
-                .dependOnClassesThat()
-                .resideInAPackage("org.apache.cassandra..")
                 .check(DECANT);
     }
 

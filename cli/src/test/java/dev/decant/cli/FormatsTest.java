@@ -9,8 +9,6 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import dev.decant.bulk.BulkNode;
-import dev.decant.bulk.NodeFence;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
@@ -20,8 +18,6 @@ import dev.decant.store.format.Tag;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -33,7 +29,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * Holds what Decant stores and sends against {@code formats.txt}. It finds the formats by itself: each {@link Coded}
- * enum, each method that begins a {@link RecordCodec} record, which it calls with {@link SampleValues}, each bulk call, and the
+ * enum, each method that begins a {@link RecordCodec} record, which it calls with {@link SampleValues},  and the
  * store's tagged records and calls.
  */
 class FormatsTest {
@@ -43,7 +39,7 @@ class FormatsTest {
 
     @Test
     void nothingStoredOrSentChangesUnnoticed() throws IOException {
-        List<String> formats = Stream.of(codes(), records(), bulkCalls(), taggedRecords(), storeCalls())
+        List<String> formats = Stream.of(codes(), records(), taggedRecords(), storeCalls())
                 .flatMap(Stream::sorted)
                 .toList();
         // Spares editing the list by hand. Off, since it would accept any change. Turn it on after changing a format on
@@ -116,17 +112,6 @@ class FormatsTest {
                 : HexFormat.of().formatHex((byte[]) written);
     }
 
-    /** A call's declared types decide its bytes, by the rules that the codec's own test holds. */
-    private static Stream<String> bulkCalls() {
-        return Stream.of(BulkNode.class, NodeFence.class)
-                .flatMap(service -> Arrays.stream(service.getMethods()))
-                .map(call -> "bulk " + call.getName()
-                        + Arrays.stream(call.getGenericParameterTypes())
-                                .map(FormatsTest::layoutOf)
-                                .collect(joining(", ", "(", ") "))
-                        + layoutOf(call.getGenericReturnType()));
-    }
-
     /** Their tags and types decide their bytes, by the rules that the codec's own test holds. */
     private static Stream<String> taggedRecords() {
         return DECANT.stream()
@@ -156,20 +141,6 @@ class FormatsTest {
                                 call.callee(),
                                 nameOf(call.request()),
                                 nameOf(call.answer())));
-    }
-
-    private static String layoutOf(Type type) {
-        if (type instanceof ParameterizedType list) {
-            return "[" + layoutOf(list.getActualTypeArguments()[0]) + "]";
-        }
-        Class<?> plain = (Class<?>) type;
-        return plain.isRecord()
-                ? Arrays.stream(plain.getRecordComponents())
-                        .filter(field -> !List.of("Storage.runs", "Row.claim")
-                                .contains(plain.getSimpleName() + "." + field.getName()))
-                        .map(field -> field.getName() + ":" + layoutOf(field.getGenericType()))
-                        .collect(joining(" ", "{", "}"))
-                : plain.getSimpleName();
     }
 
     private static String nameOf(Class<?> type) {

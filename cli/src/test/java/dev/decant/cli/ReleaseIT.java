@@ -65,19 +65,31 @@ class ReleaseIT {
                 .contains("ring main had other nodes");
     }
 
-    void found(String host) throws Exception {
-        sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/" + host + " etc");
-        sh("etc/control start --founding storage && etc/control wait storage");
-        sh("decant init --config etc/home-mover-1/config.json");
+    private void found(String host) throws Exception {
+        String render = "decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/" + host + "/. etc";
+        String config = " --config etc/home-mover-1/config.json";
+        sh(render);
+        sh("etc/control start storage");
+        sh("decant init" + config + " | grep -o 'cluster: .*' >>trial.yaml");
+        assertThat(sh("etc/control wait storage && decant doctor" + config)).contains("cluster = none");
+        sh(render);
+        assertThat(sh("decant doctor" + config))
+                .doesNotContain("cluster = none")
+                .contains("nodes = 1");
+        assertThat(sh("decant node go-on" + config)).contains("home-main-1 goes on");
+
+        // A catalog that has lost its disks must not pass for a new one.
+        sh("etc/control stop && mv data kept && etc/control start storage");
+        assertThat(sh("! decant init" + config)).contains("but no node has its data");
+        sh("etc/control stop && rm -r data && mv kept data");
     }
 
-    String sh(String command) throws IOException, InterruptedException {
+    private String sh(String command) throws IOException, InterruptedException {
         ProcessBuilder shell = new ProcessBuilder("bash", "-c", command)
                 .directory(dir.toFile())
                 .redirectErrorStream(true);
         shell.environment().merge("PATH", dir.resolve("opt/bin").toString(), (path, bin) -> bin + ":" + path);
         shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        shell.environment().remove("DECANT_STORE");
         shell.environment().put("DECANT_DIR", "rendered");
         Process process = shell.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

@@ -3,25 +3,25 @@ package dev.decant.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
-import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.server.StoreAdmin;
+import dev.decant.server.StoreConfig;
+import dev.decant.wire.WireCredentials;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -117,11 +117,8 @@ class SecureClusterIT {
         for (String generation : List.of("generation-0", "generation-1")) {
             String secret =
                     Files.readString(dir.resolve("secrets").resolve(generation).resolve("storage-secret"));
-            cql(cold)
-                    .withSslContext(trusting)
-                    .withAuthCredentials("decant", secret.strip())
-                    .build()
-                    .close();
+            assertThat(clusterSeenBy(cold, secret.strip(), tls()))
+                    .isEqualTo(cluster.file().cluster());
         }
     }
 
@@ -132,9 +129,8 @@ class SecureClusterIT {
     }
 
     @Test
-    void aNodeListensOnThreePortsAndSoOnNoJmxPort() throws IOException {
-        assertThat(listeningPorts(node.pid()))
-                .containsExactlyInAnyOrder(Ring.INTERNODE_PORT, Ring.CQL_PORT, Ring.BULK_PORT);
+    void aNodeListensOnTwoPortsAndSoOnNoJmxPort() throws IOException {
+        assertThat(listeningPorts(node.pid())).containsExactlyInAnyOrder(Ring.INTERNODE_PORT, Ring.HTTP_PORT);
     }
 
     @Test
@@ -160,39 +156,19 @@ class SecureClusterIT {
     }
 
     @Test
-    void cqlNeedsBothTlsAndThePassword() {
-        String password = cluster.storage("us-east").rings().get("hot").password();
-        assertThatThrownBy(
-                        () -> cql(node).withAuthCredentials("decant", password).build())
-                .isInstanceOf(AllNodesFailedException.class);
-        assertThatThrownBy(() -> cql(node).withSslContext(trusting).build())
-                .hasMessageContaining("requires authentication");
-        assertThatThrownBy(() -> cql(node)
-                        .withSslContext(trusting)
-                        .withAuthCredentials("cassandra", "cassandra")
-                        .build())
-                .hasMessageContaining("not this ring's secret");
+    void aCallNeedsBothTlsAndTheSecret() {
+        String secret = cluster.store("us-east").credentials().secrets().get(0);
+
+        assertThat(clusterSeenBy(node, secret, tls())).isEqualTo(cluster.file().cluster());
+        assertThatThrownBy(() -> clusterSeenBy(node, secret, null)).isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> clusterSeenBy(node, "not this cluster's secret", tls()))
+                .isInstanceOf(Unavailable.class);
     }
 
     @Test
     void strangersGetLittleOfANodesPorts() throws IOException {
-        String startupWithLz4 =
-                "0000010100000028" + "0002" + text("CQL_VERSION") + text("3.0.0") + text("COMPRESSION") + text("lz4");
-        String options = "040000010500000000";
-        for (String attack : List.of(
-                // A compressed message that claims 2 GiB, a frame to inflate, a message of 15 MiB, and too many.
-                "04" + startupWithLz4 + "0401000105000000057fffffff00",
-                "05" + startupWithLz4 + "090002000000050000010500000000ffffffff",
-                "040000010100f00000",
-                options.repeat(100))) {
-            try (SSLSocket socket = connect(node.address(), Ring.CQL_PORT)) {
-                socket.getOutputStream().write(HexFormat.of().parseHex(attack));
-                assertThat(bytesUntilClosed(socket)).as(attack).isLessThan(2000);
-            }
-        }
-
         long logged = Files.size(cluster.log(node.name()));
-        for (int port : List.of(Ring.INTERNODE_PORT, Ring.CQL_PORT, Ring.BULK_PORT)) {
+        for (int port : List.of(Ring.INTERNODE_PORT)) {
             for (int i = 0; i < 500; i++) {
                 try (Socket socket = new Socket(node.address(), port)) {
                     socket.getOutputStream().write(("no handshake " + i).getBytes(StandardCharsets.US_ASCII));
@@ -206,7 +182,7 @@ class SecureClusterIT {
         try (Socket withoutHello = new Socket(
                         server.address(),
                         listeningPorts(server.pid()).iterator().next());
-                SSLSocket silent = connect(node.address(), Ring.CQL_PORT)) {
+                Socket silent = new Socket(node.address(), Ring.INTERNODE_PORT)) {
             assertThat(bytesUntilClosed(silent)).isZero();
             assertThat(bytesUntilClosed(withoutHello)).isZero();
         }
@@ -221,42 +197,7 @@ class SecureClusterIT {
                 bytesUntilClosed(socket);
             }
         }
-        // Each with a wrong checksum of its own, in the frame after STARTUP.
-        String startup = "050000010100000016" + "0001" + text("CQL_VERSION") + text("3.0.0");
-        for (int i = 0; i < 500; i++) {
-            try (SSLSocket socket = connect(node.address(), Ring.CQL_PORT)) {
-                String frame = "090002" + "%06x".formatted(i) + "050000010500000000" + "00000000";
-                socket.getOutputStream().write(HexFormat.of().parseHex(startup + frame));
-                bytesUntilClosed(socket);
-            }
-        }
-
-        assertNodeHasFewerThan(
-                250,
-                "InboundConnectionInitiator\\$Handler|NoSpamLogStatement|\\.EpollSocketChannel|\\.NioSocketChannel");
-    }
-
-    /** Cassandra has an account of bytes in flight for each address, and closes it only where it gives them back. */
-    @Test
-    void aLoginThatBreaksOffKeepsNoneOfTheClientsRoom() throws IOException {
-        String plain = "050000010100000016" + "0001" + text("CQL_VERSION") + text("3.0.0");
-        String unknownCompression =
-                "050000010100000028" + "0002" + text("CQL_VERSION") + text("3.0.0") + text("compression") + text("zip");
-        for (int i = 1; i <= 200; i++) {
-            try (Socket below = new Socket(node.address(), Ring.CQL_PORT, InetAddress.getByName("127.255.0." + i), 0)) {
-                below.setTcpNoDelay(true);
-                below.setSoLinger(true, 0);
-                Socket socket = trusting.getSocketFactory().createSocket(below, node.address(), Ring.CQL_PORT, false);
-                socket.getOutputStream().write(HexFormat.of().parseHex("050000010500000000"));
-                assertThat(socket.getInputStream().read()).isNotNegative();
-                socket.getOutputStream().write(HexFormat.of().parseHex(i % 2 == 0 ? plain : unknownCompression));
-                if (i % 2 != 0) {
-                    below.shutdownOutput();
-                    bytesUntilClosed(socket);
-                }
-            }
-        }
-        assertNodeHasFewerThan(30, "ClientResourceLimits\\$Allocator");
+        assertHasFewerThan(node, 250, "SocketChannel( .*)?|SSLEngineImpl .*");
     }
 
     @Test
@@ -276,10 +217,6 @@ class SecureClusterIT {
             }
         }
         assertHasFewerThan(server, 200, "ssl\\.SSLSessionImpl .*");
-    }
-
-    private static void assertNodeHasFewerThan(int objects, String classes) throws IOException {
-        assertHasFewerThan(node, objects, classes);
     }
 
     private static void assertHasFewerThan(ClusterProcess member, int objects, String classes) throws IOException {
@@ -317,10 +254,6 @@ class SecureClusterIT {
         decant("status");
     }
 
-    private static String text(String ascii) {
-        return "%04x".formatted(ascii.length()) + HexFormat.of().formatHex(ascii.getBytes(StandardCharsets.US_ASCII));
-    }
-
     private static int bytesUntilClosed(Socket socket) throws IOException {
         socket.setSoTimeout(60_000);
         int bytes = 0;
@@ -334,10 +267,16 @@ class SecureClusterIT {
         return bytes;
     }
 
-    private static CqlSessionBuilder cql(ClusterProcess node) {
-        return CqlSession.builder()
-                .addContactPoint(new InetSocketAddress(node.address(), Ring.CQL_PORT))
-                .withLocalDatacenter(node.site());
+    private static WireCredentials.Tls tls() {
+        return cluster.store("us-east").credentials().tls();
+    }
+
+    private static String clusterSeenBy(ClusterProcess node, String secret, WireCredentials.Tls tls) {
+        StoreConfig config = new StoreConfig(
+                null, List.of(node.address() + ":" + Ring.INTERNODE_PORT), new WireCredentials(List.of(secret), tls));
+        try (StoreAdmin admin = new StoreAdmin(config, node.site(), Duration.ofSeconds(10))) {
+            return admin.cluster();
+        }
     }
 
     private static Run decant(String words) {

@@ -38,8 +38,6 @@ final class AddressAssignment {
                 shape.ringOfCatalog(),
                 services,
                 shape.lease(),
-                !shape.cqlOnly(),
-                shape.store(),
                 Optional.empty());
     }
 

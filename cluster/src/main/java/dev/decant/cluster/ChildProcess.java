@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -27,12 +26,10 @@ record ChildProcess(ClusterFolder folder, String name, long pid) {
      */
     private static final String DETACH = "set -m; nohup \"$@\" </dev/null >>\"$0\" 2>&1 & echo $!";
 
-    static ChildProcess launch(ClusterFolder folder, String name, List<String> arguments) {
+    static ChildProcess launch(ClusterFolder folder, String name) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Path log = folder.log(name);
-        List<String> command =
-                new ArrayList<>(List.of("bash", "-c", DETACH, log.toString(), java, "@" + folder.arguments(name)));
-        command.addAll(arguments);
+        List<String> command = List.of("bash", "-c", DETACH, log.toString(), java, "@" + folder.arguments(name));
         try {
             ProcessBuilder builder = new ProcessBuilder(command)
                     .directory(Files.createDirectories(log.getParent()).toFile())

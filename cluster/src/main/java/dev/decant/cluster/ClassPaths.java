@@ -1,19 +1,14 @@
 package dev.decant.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Finds the two class paths, Cassandra's and Decant's, in a source tree or in an unpacked release. */
-public final class ClassPaths {
-    private static final List<String> NODE_MODULES = List.of("protocol", "os", "budget", "bulk", "node");
+/** The class path of a local cluster's processes. */
+final class ClassPaths {
 
     private ClassPaths() {}
 
@@ -23,43 +18,6 @@ public final class ClassPaths {
                 .filter(entry -> !entry.isEmpty())
                 .map(entry -> Path.of(entry).toAbsolutePath().normalize())
                 .toList();
-    }
-
-    /** Cassandra's jars, then the few of ours that run beside them. */
-    static List<Path> ofNode() throws IOException {
-        Path beside = requireNonNull(ofCluster().getParent());
-        if (Files.isDirectory(beside.resolve("node"))) {
-            return in(beside.resolve("node"));
-        }
-        Path project = requireNonNull(requireNonNull(beside.getParent()).getParent());
-        List<Path> jars = new ArrayList<>(in(project.resolve("node/target/lib")));
-        for (String module : NODE_MODULES) {
-            // The jar of an earlier version lies beside it until the next clean build.
-            in(project.resolve(module).resolve("target")).stream()
-                    .max(Comparator.comparing(jar -> jar.toFile().lastModified()))
-                    .ifPresent(jars::add);
-        }
-        return jars;
-    }
-
-    public static Path heapMeter() throws IOException {
-        return ofNode().stream()
-                .filter(jar -> jar.getFileName().toString().startsWith("jamm-"))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    /** Where this very class comes from. */
-    static Path ofCluster() {
-        try {
-            return Path.of(ClassPaths.class
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toURI());
-        } catch (URISyntaxException e) {
-            throw new IllegalStateException(e);
-        }
     }
 
     /** Swaps Decant's own jars for copies, so that a build cannot rewrite them under a running process. */
@@ -75,16 +33,5 @@ public final class ClassPaths {
             frozen.add(ours ? copy : entry);
         }
         return frozen;
-    }
-
-    private static List<Path> in(Path folder) throws IOException {
-        if (!Files.isDirectory(folder)) {
-            throw new ClusterException(folder + " is missing; `mvn package` builds it");
-        }
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> file.toString().endsWith(".jar"))
-                    .sorted()
-                    .toList();
-        }
     }
 }

@@ -89,7 +89,7 @@ public final class ClusterCommand {
     }
 
     @Command(
-            description = "Set a process's wall clock off by so much; 0s puts it right. Not for Cassandra's nodes.",
+            description = "Set a process's wall clock off by so much; 0s puts it right. ",
             modelTransformer = NegativeValues.class)
     void skew(
             @Parameters(paramLabel = "NAME") String name,

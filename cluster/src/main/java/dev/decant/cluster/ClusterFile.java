@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.client.TrustedCertificates;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.cluster.layout.WholeFile;
 import dev.decant.mover.config.Durations;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ca the path of the certificate that clients should trust, or null without TLS
  * @param rings the ring of each placement
- * @param store {@code own}, or null on Cassandra
+ * @param store {@code own}, or null if a release before 0.3.0 wrote it
  * @param cluster the id that {@code decant init} gave it, or null
  * @param linkPid the process that stands for the network between sites, or zero
  */
@@ -56,8 +55,7 @@ public record ClusterFile(
         List<ClusterProcess> members = new ArrayList<>();
         for (Ring ring : topology.rings()) {
             ring.nodes()
-                    .forEach(node -> members.add(ClusterProcess.storage(
-                            ring, node, dataOfNode.apply(node.name()), topology.isOnCassandra())));
+                    .forEach(node -> members.add(ClusterProcess.storage(ring, node, dataOfNode.apply(node.name()))));
         }
         topology.services().forEach(service -> members.add(ClusterProcess.service(service, credentials.secure())));
         return new ClusterFile(
@@ -72,7 +70,7 @@ public record ClusterFile(
                 Durations.format(topology.lease()),
                 topology.catalogRing(),
                 topology.placements(),
-                topology.isOnCassandra() ? null : "own",
+                "own",
                 topology.cluster().orElse(null),
                 0,
                 members);
@@ -137,8 +135,9 @@ public record ClusterFile(
                 token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, changed);
     }
 
-    public StoreKind storeKind() {
-        return store == null ? StoreKind.CASSANDRA : StoreKind.OWN;
+    /** Whether a release before 0.3.0 wrote it. */
+    public boolean predatesTheStore() {
+        return store == null;
     }
 
     ClusterFile foundedAs(String id) {

@@ -55,10 +55,6 @@ public record ClusterFolder(Path root) {
         return root.resolve("data").resolve(process);
     }
 
-    Path run(String process) {
-        return root.resolve("run").resolve(process);
-    }
-
     Path log(String process) {
         return root.resolve("logs").resolve(process + ".log");
     }

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One process of a local cluster, as {@code cluster.json} lists it. Movers and Cassandra's nodes have no {@code url}. Only
- * storage nodes have a {@code ring} and a {@code dataDir}, and either a {@code rack} or, on Cassandra, {@code cql}.
+ * One process of a local cluster, as {@code cluster.json} lists it. Movers have no {@code url}. Only storage nodes have a
+ * {@code ring}, a {@code rack} and a {@code dataDir}, and only those of a release before 0.3.0 have {@code cql}.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterProcess(
@@ -33,18 +33,18 @@ public record ClusterProcess(
         MOVER
     }
 
-    static ClusterProcess storage(Ring ring, Ring.Node node, Path data, boolean isCassandra) {
+    static ClusterProcess storage(Ring ring, Ring.Node node, Path data) {
         return new ClusterProcess(
                 node.name(),
                 Role.STORAGE,
                 node.site(),
                 0,
                 node.address(),
-                isCassandra ? null : "http://" + node.http(),
+                "http://" + node.http(),
                 ring.name(),
-                isCassandra ? null : node.rack(),
+                node.rack(),
                 data.toString(),
-                isCassandra ? node.cql() : null);
+                null);
     }
 
     static ClusterProcess service(ServiceProcess service, boolean secure) {

@@ -1,7 +1,6 @@
 package dev.decant.cluster;
 
 import dev.decant.cluster.faults.LoopbackAddresses;
-import dev.decant.cluster.layout.StoreKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +31,7 @@ public final class ClusterShape {
     @Option(
             names = "--racks",
             paramLabel = "N",
-            description =
-                    "Nodes take the racks rack1, rack2, ... in turn; needs DECANT_STORE=own (default: ${DEFAULT-VALUE}).")
+            description = "Nodes take the racks rack1, rack2, ... in turn (default: ${DEFAULT-VALUE}).")
     private int racks = 1;
 
     @Option(
@@ -60,7 +58,7 @@ public final class ClusterShape {
     private Duration lease = Duration.ofSeconds(10);
 
     /**
-     * Halves the storage nodes, each of which holds its heap and 330 to 610 MB more (journal 0009). Off, since no move
+     * Halves the storage nodes (journal 0009). Off, since no move
      * then crosses between rings, as real ones do. Turn it on where memory is short.
      */
     @Option(names = "--shared-ring", description = "Both placements on one ring, named hot.")
@@ -77,22 +75,14 @@ public final class ClusterShape {
      * Runs what a deployment runs (journal 0022). Off, since a local cluster listens only on loopback, and clients
      * would need its certificate. Turn it on to test TLS or a rotation. Neither gain nor cost was measured.
      */
-    @Option(names = "--secure", description = "TLS on every connection, and a password toward storage.")
+    @Option(names = "--secure", description = "TLS on every connection, and a secret toward storage.")
     private boolean secure;
-
-    /**
-     * Takes the path of a stock Cassandra ring, and gains no speed. Off, since it is far dearer: 1,350 to 1,690 µs of
-     * CPU a row against 182 to 318 (journal 0045). Turn it on to test that path.
-     */
-    @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
-    private boolean cqlOnly;
 
     @Option(names = "--node-heap", paramLabel = "MiB", description = "A storage node's heap (default: by the machine).")
     private int nodeHeapMiB;
 
     /**
-     * A node starts on 4.8 s of CPU instead of 10 to 11, and three of them serve their first 20 s on 30 s instead of
-     * 54. Off, unless the machine has few cores, since such processes never get fast. Turn it on for a cluster that is
+     * Processes start on less CPU: see {@link dev.decant.cluster.layout.JvmSize}. Off, unless the machine has few cores, since such processes never get fast. Turn it on for a cluster that is
      * not timed. Journal 0021.
      */
     @Option(
@@ -100,19 +90,6 @@ public final class ClusterShape {
             description =
                     "Less CPU in the first minutes, less speed after (default: on few cores, unless --frugal=false).")
     private @Nullable Boolean frugal;
-
-    private boolean hints = true;
-    private @Nullable StoreKind store;
-
-    /** In place of the environment's choice. */
-    public ClusterShape store(StoreKind kind) {
-        store = kind;
-        return this;
-    }
-
-    public StoreKind store() {
-        return store != null ? store : StoreKind.OWN;
-    }
 
     public ClusterShape racks(int count) {
         racks = count;
@@ -169,11 +146,6 @@ public final class ClusterShape {
         return this;
     }
 
-    public ClusterShape cqlOnly(boolean only) {
-        cqlOnly = only;
-        return this;
-    }
-
     public ClusterShape nodeHeapMiB(int heap) {
         nodeHeapMiB = heap;
         return this;
@@ -185,13 +157,7 @@ public final class ClusterShape {
         return this;
     }
 
-    /** Without hints, what a node cannot send to another at once is never sent: for fault tests. */
-    public ClusterShape hints(boolean kept) {
-        hints = kept;
-        return this;
-    }
-
-    /** As {@code decant cluster up} takes it, which cannot turn hints off. */
+    /** As {@code decant cluster up} takes it. */
     public List<String> toArguments() {
         List<String> arguments = new ArrayList<>(List.of(
                 "--sites=" + sites,
@@ -203,17 +169,12 @@ public final class ClusterShape {
                 "--shared-ring=" + sharedRing,
                 "--catalog-ring=" + catalogRing,
                 "--secure=" + secure,
-                "--cql-only=" + cqlOnly,
                 "--node-heap=" + nodeHeapMiB));
         if (racks != 1) {
             arguments.add("--racks=" + racks);
         }
         frugal().ifPresent(chosen -> arguments.add("--frugal=" + chosen));
         return arguments;
-    }
-
-    boolean keepsHints() {
-        return hints;
     }
 
     /** Empty if it is left to the machine's size. */
@@ -249,10 +210,6 @@ public final class ClusterShape {
         return secure;
     }
 
-    boolean cqlOnly() {
-        return cqlOnly;
-    }
-
     int nodeHeapMiB() {
         return nodeHeapMiB;
     }
@@ -283,12 +240,6 @@ public final class ClusterShape {
         requireWithin("--sites", sites, 1, LoopbackAddresses.MAX_SITES);
         requireWithin("--nodes", nodes, 1, LoopbackAddresses.MAX_PER_SITE);
         requireWithin("--racks", racks, 1, LoopbackAddresses.MAX_PER_SITE);
-        if (store() == StoreKind.CASSANDRA && racks != 1) {
-            throw new ClusterException("Cassandra's nodes are all on one rack: --racks needs DECANT_STORE=own");
-        }
-        if (store() == StoreKind.OWN && cqlOnly) {
-            throw new ClusterException("--cql-only is for Cassandra, and DECANT_STORE=own speaks no CQL");
-        }
         requireWithin("--servers", servers, 0, LoopbackAddresses.MAX_PER_SITE);
         requireWithin("--movers", movers, 0, LoopbackAddresses.MAX_PER_SITE);
         requireWithin(

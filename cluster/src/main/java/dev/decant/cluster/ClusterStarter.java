@@ -3,9 +3,7 @@ package dev.decant.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cluster.faults.WanProxy;
-import dev.decant.cluster.layout.NodeFiles;
 import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.StoreKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,24 +43,15 @@ final class ClusterStarter {
 
         progress.accept("starting " + nodes.size() + " storage nodes");
         launchLink(nodes.get(nodes.size() - 1));
-        if (ClusterFile.read(folder.clusterFile()).storeKind() == StoreKind.CASSANDRA) {
-            startAll(nodes, List.of(NodeFiles.FOUNDING));
-            progress.accept("making the schema");
-            init.run();
-        } else {
-            nodes.forEach(node -> launch(node.name(), List.of()));
-            awaitAll(nodes, node -> ReadinessProbe.listens(node.address(), Ring.INTERNODE_PORT));
-            progress.accept("making the catalog and the groups");
-            init.run();
-            awaitAll(nodes, this::isReady);
-        }
-        progress.accept("starting " + services.size() + " API servers and movers");
-        startAll(services, List.of());
-    }
 
-    private void startAll(List<ClusterProcess> members, List<String> arguments) {
-        members.forEach(member -> launch(member.name(), arguments));
-        awaitAll(members, this::isReady);
+        nodes.forEach(node -> launch(node.name()));
+        awaitAll(nodes, node -> ReadinessProbe.listens(node.address(), Ring.INTERNODE_PORT));
+        progress.accept("making the catalog and the groups");
+        init.run();
+        awaitAll(nodes, this::isReady);
+        progress.accept("starting " + services.size() + " API servers and movers");
+        services.forEach(member -> launch(member.name()));
+        awaitAll(services, this::isReady);
     }
 
     private void awaitAll(List<ClusterProcess> members, Predicate<ClusterProcess> done) {
@@ -71,7 +60,7 @@ final class ClusterStarter {
 
     private void launchLink(ClusterProcess lastNode) {
         launchAndList(file -> file.withLinkPid(
-                ChildProcess.launch(folder, LocalClusterFiles.LINK, List.of()).pid()));
+                ChildProcess.launch(folder, LocalClusterFiles.LINK).pid()));
         ChildProcess link = new ChildProcess(
                 folder,
                 LocalClusterFiles.LINK,
@@ -79,7 +68,7 @@ final class ClusterStarter {
         await(link.name(), () -> ReadinessProbe.listens(lastNode.address(), WanProxy.PORT), () -> checkAlive(link));
     }
 
-    void launch(String name, List<String> arguments) {
+    void launch(String name) {
         launchAndList(file -> {
             ChildProcess last =
                     new ChildProcess(folder, name, file.process(name).pid());
@@ -87,8 +76,7 @@ final class ClusterStarter {
                 throw new ClusterException(name + " is still running, as pid " + last.pid());
             }
             awaitGone(last);
-            return file.withPid(
-                    name, ChildProcess.launch(folder, name, arguments).pid());
+            return file.withPid(name, ChildProcess.launch(folder, name).pid());
         });
     }
 

@@ -2,15 +2,13 @@ package dev.decant.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.faults.FaultSwitches;
 import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.layout.ServiceFiles;
-import dev.decant.cluster.layout.StoreKind;
 import dev.decant.server.Config;
-import dev.decant.server.OwnStoreConfig;
+import dev.decant.server.StoreConfig;
 import dev.decant.storage.disk.Proofs;
 import java.io.IOException;
 import java.net.URI;
@@ -29,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * folder, so any number of threads and commands may handle it at once. What fails throws {@link ClusterException}.
  */
 public final class LocalCluster implements AutoCloseable {
-    private static final int CASSANDRAS_JAVA = 17;
 
     private final ClusterFolder folder;
     private final ClusterStarter startup;
@@ -52,9 +49,6 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns when everything is ready. The cluster ends with this JVM, unless {@link #leaveRunning} is called. */
     public static LocalCluster up(Path dir, ClusterShape shape, Consumer<String> progress) {
         shape.check();
-        if (shape.store() == StoreKind.CASSANDRA && Runtime.version().feature() != CASSANDRAS_JAVA) {
-            throw new ClusterException("Cassandra 5.0 needs Java " + CASSANDRAS_JAVA + "; set JAVA_HOME to one");
-        }
         ClusterFolder folder = new ClusterFolder(dir);
         LocalClusterFiles clusterFiles = writeFiles(folder, shape);
         LocalCluster cluster = new LocalCluster(folder);
@@ -62,7 +56,7 @@ public final class LocalCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(cluster.downOnExit);
         try {
             cluster.startup.found(clusterFiles::init, progress);
-            // Only now, as gossip and the schema take dozens of round trips.
+            // Only now, as founding takes dozens of round trips.
             cluster.delay(shape.delay());
             return cluster;
         } catch (RuntimeException e) {
@@ -112,9 +106,7 @@ public final class LocalCluster implements AutoCloseable {
             List<ChildProcess> children = children();
             children.forEach(ChildProcess::kill);
             children.forEach(startup::kill);
-            if (!isOnCassandra()) {
-                processes(Role.STORAGE).forEach(node -> Proofs.drop(folder.data(node.name())));
-            }
+            processes(Role.STORAGE).forEach(node -> Proofs.drop(folder.data(node.name())));
         }
     }
 
@@ -172,18 +164,9 @@ public final class LocalCluster implements AutoCloseable {
         return startup.isReady(process(name));
     }
 
-    public boolean isOnCassandra() {
-        return file().storeKind() == StoreKind.CASSANDRA;
-    }
-
-    /** How the first server of a site reaches Cassandra. */
-    public StoreConfig storage(String site) {
-        return requireNonNull(configOf(site).storage(), "this cluster is not on Cassandra");
-    }
-
-    /** How the first server of a site reaches Decant's own store. */
-    public OwnStoreConfig store(String site) {
-        return requireNonNull(configOf(site).store(), "this cluster is on Cassandra");
+    /** How the first server of a site reaches the storage nodes. */
+    public StoreConfig store(String site) {
+        return configOf(site).store();
     }
 
     private Config configOf(String site) {
@@ -234,7 +217,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a process that has died, on whatever its data folder holds, and does not wait for it. */
     public void start(String name) {
-        startup.launch(name, List.of());
+        startup.launch(name);
     }
 
     /** Until a storage node has caught up and votes, or a server or mover says that it is ready. */
@@ -273,12 +256,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new ClusterException(name + " is still running");
         }
         startup.awaitGone(child(name));
-        if (!isOnCassandra()) {
-            Proofs.drop(folder.data(name));
-            return;
-        }
-        // Without this file, Cassandra's node trusts nothing that it finds in memory.
-        ClusterFolder.delete(folder.run(name).resolve("pulse"));
+        Proofs.drop(folder.data(name));
     }
 
     /** Deletes all that a dead storage node has on its disk. */
@@ -291,11 +269,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sets how far a process's wall clock is from the true time. It lasts through restarts and heals. */
     public void skew(String name, Duration offset) {
-        switches.skew(
-                isOnCassandra()
-                        ? serverOrMover(name)
-                        : LoopbackAddresses.process(process(name).address()),
-                offset);
+        switches.skew(LoopbackAddresses.process(process(name).address()), offset);
     }
 
     /** That server or mover and the storage nodes no longer hear each other. Clients still reach it. */

@@ -1,6 +1,5 @@
 package dev.decant.cluster;
 
-import dev.decant.cassandra.Schema;
 import dev.decant.cluster.faults.FaultHooks;
 import dev.decant.cluster.faults.FaultInjectedNode;
 import dev.decant.cluster.faults.LoopbackAddresses;
@@ -8,7 +7,6 @@ import dev.decant.cluster.faults.WanProxy;
 import dev.decant.cluster.layout.CredentialRotation;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.LaunchOptions;
-import dev.decant.cluster.layout.NodeFiles;
 import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceFiles;
@@ -19,9 +17,7 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.server.StoreAdmin;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,11 +57,7 @@ final class LocalClusterFiles {
 
     void writeProcesses() throws IOException {
         List<Path> jars = ClassPaths.frozen(ClassPaths.ofDecant(), jarFolder);
-        if (topology.isOnCassandra()) {
-            writeCassandraNodes();
-        } else {
-            writeNodes(jars);
-        }
+        writeNodes(jars);
         writeLink(jars);
         for (ServiceProcess service : topology.services()) {
             LaunchOptions launch = rigged(service.name(), service.address(), jars);
@@ -79,10 +71,6 @@ final class LocalClusterFiles {
     void init() {
         String site = topology.sites().get(0);
         ServiceProcess maker = new ServiceProcess(ServiceProcess.Kind.MOVER, "init", site, "localhost", 0);
-        if (topology.isOnCassandra()) {
-            Schema.create(new ServiceFiles(topology, credentials, maker).storage(folder.secrets()));
-            return;
-        }
         StoreFiles store = new StoreFiles(topology, credentials);
         Path certificates = folder.secrets().resolve(maker.name());
         try {
@@ -115,26 +103,6 @@ final class LocalClusterFiles {
                                 launch,
                                 FaultInjectedNode.class.getName())
                         .writeTo(launch.folder());
-            }
-        }
-    }
-
-    private void writeCassandraNodes() throws IOException {
-        List<Path> jars = new ArrayList<>(ClassPaths.ofNode());
-        jars.add(ClassPaths.ofCluster());
-        List<Path> classPath = ClassPaths.frozen(jars, jarFolder);
-        for (Ring ring : topology.rings()) {
-            for (Ring.Node node : ring.nodes()) {
-                LaunchOptions launch = rigged(node.name(), node.address(), classPath);
-                new NodeFiles(topology, credentials, ring, node, folder.data(node.name()), folder.run(node.name()))
-                        .render(sizing.node(), launch, ClassPaths.heapMeter())
-                        .writeTo(launch.folder());
-                if (!shape.keepsHints()) {
-                    Files.writeString(
-                            launch.folder().resolve("cassandra.yaml"),
-                            "hinted_handoff_enabled: false\n",
-                            StandardOpenOption.APPEND);
-                }
             }
         }
     }

@@ -1,9 +1,8 @@
 package dev.decant.server;
 
-import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
@@ -32,33 +31,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 
-/** Core's server, with the API in front of it. */
+/** The server's role, with the API in front of it. */
 final class ApiServer implements ProcessRole {
     private final SharedComponents components;
     private final ServerRole role;
-    private final PeriodicTask vouching;
-    private boolean hasVouched;
 
     ApiServer(SharedComponents components) {
         this.components = components;
-        this.role = components.store().server(components.settings());
+        this.role = new ServerRole(components.ports(), components.settings(), components.store());
         role.moves().checkPausesWith(components.reports()::requireUpgraded);
         role.batches().checkPausesWith(components.reports()::requireUpgraded);
-        Limits limits = components.settings().limits();
-        this.vouching = new PeriodicTask(
-                components.ports(), () -> hasVouched ? limits.fenceAgainAfter() : limits.lately(), this::vouch);
         Gauge.builder("decant.cached.tables", role::cachedTables)
                 .description("Tables whose view this server holds")
                 .register(components.meters());
-    }
-
-    /** Movers do so too, but a site that has rebooted must come back without them. */
-    private CompletableFuture<Void> vouch() {
-        return components
-                .store()
-                .fence()
-                .vouch(role.sites()::retiredNow)
-                .whenComplete((told, failure) -> hasVouched = failure == null);
     }
 
     @Override
@@ -79,34 +64,20 @@ final class ApiServer implements ProcessRole {
                 new PlanRoutes(role.plans()),
                 new BatchRoutes(role.batches(), role.plans()),
                 new BackgroundRoutes(role.background(), role.batches()),
-                new PlacementRoutes(
-                        role.plans(),
-                        wanted ->
-                                components.store().prepare(wanted, role.sites().remaining())),
+                new PlacementRoutes(role.plans(), new ClusterFounder(components.store())::withGroups),
                 new RepairRoutes(role.repairs(), role::reopen),
                 new TokenRoutes(components.authorizer().tokens()),
                 new AuditRoutes(components.authorizer().audit()),
-                new StatusRoutes(
-                        loop,
-                        components.settings(),
-                        components.reports(),
-                        components.store().nodes(),
-                        role.repairs()),
-                new SiteRoutes(
-                        loop,
-                        components.settings(),
-                        components.reports(),
-                        role.repairs(),
-                        components.store()::requireFenceable),
-                new NodeRoutes(components.settings(), components.store().nodes()),
+                new StatusRoutes(loop, components.settings(), components.reports(), components.nodes(), role.repairs()),
+                new SiteRoutes(loop, components.settings(), components.reports(), role.repairs()),
+                new NodeRoutes(components.settings(), components.nodes()),
                 new PageRoutes());
     }
 
     @Override
     public void start() {
         role.start();
-        vouching.start();
-        components.store().nodes().routine().start();
+        components.nodes().routine().start();
     }
 
     @Override
@@ -116,8 +87,7 @@ final class ApiServer implements ProcessRole {
 
     @Override
     public CompletableFuture<?> stop() {
-        components.store().nodes().routine().stop();
-        vouching.stop();
+        components.nodes().routine().stop();
         return role.stop();
     }
 }

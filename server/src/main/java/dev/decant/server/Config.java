@@ -2,7 +2,7 @@ package dev.decant.server;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.decant.cassandra.StoreConfig;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration file of an API server or a mover. docs/configuration.md describes each field.
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param allowPlaintext true to listen beyond loopback without TLS, which spares the certificates and TLS's CPU (not
  *     measured). Off, since tokens and documents would be sent in the clear. Turn it on only on a network that is yours
  *     alone, or behind a proxy that ends TLS there. No journal entry; see docs/security.md
- * @param bulk false to copy and sweep through CQL alone
- * @param storage the rings of Cassandra, or null if {@code store} is given
  */
 public record Config(
         String name,
@@ -34,9 +31,7 @@ public record Config(
         String bootstrapTokenSha256,
         Tls tls,
         Boolean allowPlaintext,
-        Boolean bulk,
-        @Nullable StoreConfig storage,
-        @Nullable OwnStoreConfig store) {
+        StoreConfig store) {
     static final String ADDRESS = ".+:[0-9]{1,5}";
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,62}";
 
@@ -52,12 +47,9 @@ public record Config(
         listen = requireNonNullElse(listen, "127.0.0.1:8080");
         notice = requireNonNullElse(notice, Duration.ofSeconds(2));
         allowPlaintext = requireNonNullElse(allowPlaintext, false);
-        bulk = requireNonNullElse(bulk, true);
         require(name == null || name.matches(NAME), "name must match " + NAME);
         require(site != null && sites != null && sites.contains(site), "give the sites, and as site one of them");
-        require((storage == null) != (store == null), "give either storage or store");
-        require(storage == null || storage.site().equals(site), "give storage, with the same site");
-        require(store == null || bulk, "bulk is only for storage on Cassandra");
+        require(store != null, "give the store");
         require(lease.compareTo(Duration.ofSeconds(1)) >= 0, "lease must be at least 1s");
         require(listen.matches(ADDRESS), "listen must be HOST:PORT");
         require(
@@ -68,7 +60,11 @@ public record Config(
     /** @throws IllegalArgumentException with a message that names the file and what to change */
     public static Config read(Path file) {
         try {
-            return Json.read(Files.readAllBytes(file), Config.class);
+            byte[] text = Files.readAllBytes(file);
+            require(
+                    !Json.read(text, JsonNode.class).has("storage"),
+                    "\"storage\" names rings of Cassandra, which this release reads only in decant upgrade: see docs/upgrading.md");
+            return Json.read(text, Config.class);
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
         } catch (IllegalArgumentException e) {
@@ -89,8 +85,6 @@ public record Config(
                 bootstrapTokenSha256,
                 tls,
                 allowPlaintext || plaintext,
-                bulk,
-                storage,
                 store);
     }
 

@@ -1,6 +1,7 @@
 package dev.decant.server;
 
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,7 +52,6 @@ public abstract class DaemonCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        return ServerProcess.run(
-                role, Config.read(file).withFlags(name, listen, allowPlaintext), ProcessEnvironment.REAL);
+        return ServerProcess.run(role, Config.read(file).withFlags(name, listen, allowPlaintext), Clock.systemUTC());
     }
 }

@@ -9,13 +9,12 @@ import dev.decant.server.access.FirstToken;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.monitoring.NodeGauges;
-import dev.decant.server.monitoring.RepairMeters;
 import dev.decant.server.monitoring.SiteGauges;
 import dev.decant.server.monitoring.SiteReports;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Core's mover, which also reports on its site. */
+/** The mover's role, which also reports on its site. */
 final class MoverProcess implements ProcessRole {
     private final MoverRole role;
     private final SiteRegistry sites;
@@ -28,8 +27,7 @@ final class MoverProcess implements ProcessRole {
     MoverProcess(SharedComponents components) {
         Ports ports = components.ports();
         Limits limits = components.settings().limits();
-        role = components.store().mover(components.settings());
-        RepairMeters.register(role.repairCounts(), components.meters());
+        role = new MoverRole(ports, components.settings(), components.store());
         role.keepSettled(() -> List.of(Tokens.PARTITION, FirstToken.PARTITION));
         role.whileUnsettled(components.authorizer().tokens()::resend);
         role.afterSettling(components.authorizer().audit()::settle);
@@ -44,7 +42,7 @@ final class MoverProcess implements ProcessRole {
         watchingNodes = new PeriodicTask(
                 ports,
                 () -> SiteReports.EVERY,
-                () -> components.store().nodes().lookHere().thenAccept(nodeGauges::show));
+                () -> components.nodes().lookHere().thenAccept(nodeGauges::show));
     }
 
     private CompletableFuture<Void> report() {

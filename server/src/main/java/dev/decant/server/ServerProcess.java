@@ -3,6 +3,7 @@ package dev.decant.server;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.StorePorts;
 import dev.decant.os.StopSignal;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Ports;
@@ -16,10 +17,12 @@ import dev.decant.server.http.Authorizer;
 import dev.decant.server.http.HttpListener;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.ProcessHealth;
 import dev.decant.server.monitoring.RequestMetrics;
 import dev.decant.server.monitoring.SiteReports;
 import dev.decant.server.port.UdpWakeupChannel;
+import dev.decant.store.catalog.StoreClient;
 import dev.decant.wire.process.JsonLogs;
 import dev.decant.wire.process.LoggingEventListener;
 import dev.decant.wire.process.Meters;
@@ -31,6 +34,7 @@ import java.io.File;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,14 +97,14 @@ public final class ServerProcess {
      *
      * @throws IllegalArgumentException if it cannot run as configured
      */
-    public static int run(Role role, Config config, ProcessEnvironment environment) {
+    public static int run(Role role, Config config, Clock wall) {
         config.requireRunnable();
         Optional<SslContext> tls = Optional.ofNullable(config.tls()).map(ServerProcess::loadTls);
         CompletableFuture<String> signalled = StopSignal.listen();
 
         try (JsonLogs logs = new JsonLogs(config.name(), config.site());
-                NettyLoop loop = new NettyLoop(environment.wall())) {
-            SharedComponents components = wire(config, loop, environment);
+                NettyLoop loop = new NettyLoop(wall)) {
+            SharedComponents components = wire(config, loop);
             ServerProcess daemon =
                     loop.await(() -> CompletableFuture.completedFuture(new ServerProcess(role, components)));
             loop.await(() -> daemon.start(loop, tls, signalled));
@@ -116,20 +120,18 @@ public final class ServerProcess {
         }
     }
 
-    static SharedComponents wire(Config config, NettyLoop loop, ProcessEnvironment environment) {
+    static SharedComponents wire(Config config, NettyLoop loop) {
         PrometheusMeterRegistry meters = Meters.of(loop);
         UdpWakeupChannel wakeup = new UdpWakeupChannel(loop, resolve(config.advertisedHost()));
         EventListener events = new LoggingEventListener(meters);
-        StoreBinding store = config.store() != null
-                ? new OwnStoreBinding(config.store().open(loop, config.site(), config.lease(), events), wakeup)
-                : new CassandraBinding(config, loop, wakeup, events, environment.beforeBulkCall());
-        Ports ports = store.ports();
+        StoreClient store = config.store().open(loop, config.site(), config.lease(), events);
+        Ports ports = StorePorts.of(store, wakeup);
         SiteRegistry sites = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
         Settings settings = new Settings(
                 sites,
                 config.name(),
                 config.lease(),
-                new PlacementRegistry(ports, Limits.STANDARD, store.configuredPlacements()),
+                new PlacementRegistry(ports, Limits.STANDARD, List.of()),
                 Limits.STANDARD);
         FirstToken firstToken = new FirstToken(
                 loop, ports.metadata(), config.site() + "/" + config.name(), config.bootstrapTokenSha256());
@@ -139,7 +141,8 @@ public final class ServerProcess {
                 new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, ports.metadata()));
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
-        return new SharedComponents(config, settings, ports, store, authorizer, firstToken, reports, meters);
+        return new SharedComponents(
+                config, settings, ports, store, new NodeMonitor(store), authorizer, firstToken, reports, meters);
     }
 
     /**
@@ -174,7 +177,6 @@ public final class ServerProcess {
         stopping = true;
         return listener.drain(role == Role.SERVER ? components.config().notice() : Duration.ZERO)
                 .thenCompose(drained -> Async.bestEffort(CompletableFuture.allOf(processRole.stop(), health.stop()))
-                        .thenCompose(left -> Async.bestEffort(components.store().close()))
                         .completeOnTimeout(null, GOODBYE_SECONDS, TimeUnit.SECONDS));
     }
 

@@ -4,7 +4,9 @@ import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
 import dev.decant.server.http.Authorizer;
+import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.SiteReports;
+import dev.decant.store.catalog.StoreClient;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 
 /** What every process has, and builds its {@link ProcessRole} from. */
@@ -12,7 +14,8 @@ record SharedComponents(
         Config config,
         Settings settings,
         Ports ports,
-        StoreBinding store,
+        StoreClient store,
+        NodeMonitor nodes,
         Authorizer authorizer,
         FirstToken firstToken,
         SiteReports reports,

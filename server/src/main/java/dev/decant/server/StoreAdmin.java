@@ -29,7 +29,7 @@ public final class StoreAdmin implements AutoCloseable {
     private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
     private final StoreClient store;
 
-    public StoreAdmin(OwnStoreConfig config, String site, Duration lease) {
+    public StoreAdmin(StoreConfig config, String site, Duration lease) {
         this.store = config.open(loop, site, lease, (event, subject, detail) -> {});
     }
 

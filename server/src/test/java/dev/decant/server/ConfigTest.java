@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConfigTest {
     static Config with(String fields) {
         String file = """
                 {"name": "api-1", "site": "a", "sites": ["a", "b"], %s
-                 "storage": {"site": "a", "catalogRing": "r", "placements": {},
-                             "rings": {"r": {"contactPoints": ["127.0.0.1:1"]}}}}""";
+                 "store": {"seeds": ["127.0.0.1:1"], "credentials": {"secrets": ["s"]}}}""";
         return Json.read(file.formatted(fields).getBytes(UTF_8), Config.class);
     }
 
@@ -36,10 +39,9 @@ class ConfigTest {
     }
 
     @Test
-    void itNamesOneStoreAndNotTwo() {
-        assertThatThrownBy(() ->
-                        with("\"store\": {\"seeds\": [\"127.0.0.1:1\"], \"credentials\": {\"secrets\": [\"s\"]}},"))
-                .hasMessage("give either storage or store");
+    void aFileForCassandraNamesTheUpgrade(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("config.json"), "{\"site\": \"a\", \"bulk\": true, \"storage\": {}}");
+        assertThatThrownBy(() -> Config.read(file)).hasMessageContaining("decant upgrade");
     }
 
     @Test

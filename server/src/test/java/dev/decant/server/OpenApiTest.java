@@ -44,7 +44,7 @@ class OpenApiTest {
                 }));
 
         try (NettyLoop loop = new NettyLoop(Clock.systemUTC())) {
-            SharedComponents parts = ServerProcess.wire(ConfigTest.with(""), loop, ProcessEnvironment.REAL);
+            SharedComponents parts = ServerProcess.wire(ConfigTest.with(""), loop);
             List<RouteGroup> groups = new ArrayList<>(new ApiServer(parts).routes());
             groups.removeIf(PageRoutes.class::isInstance);
             groups.add(new HealthRoutes(() -> true, parts.meters()));
@@ -72,7 +72,6 @@ class OpenApiTest {
                             "/v1/plans",
                             "/v1/retirements",
                             "/v1/tokens/{id}");
-            loop.execute(parts.store()::close);
         }
     }
 

@@ -226,7 +226,8 @@ class ExpiryTest {
         Shard shard = Shard.allOf(storage).get(0);
         world.await(
                 client.quorums().askAll(shard.group(), "east", TransferCalls.OPEN, new TransferCalls.Open(shard, "t")));
-        world.await(client.rows().write(storage, List.of(Row.document(Key.of("k"), new Version(1, 1), new byte[2])), false));
+        world.await(client.rows()
+                .write(storage, List.of(Row.document(Key.of("k"), new Version(1, 1), new byte[2])), false));
     }
 
     private List<?> deletedTables() {

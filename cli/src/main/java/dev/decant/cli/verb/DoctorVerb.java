@@ -2,17 +2,13 @@ package dev.decant.cli.verb;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.decant.cassandra.CassandraDoctor;
-import dev.decant.cassandra.DoctorFinding;
-import dev.decant.cli.terminal.ExitCode;
-import dev.decant.server.OwnStoreConfig;
 import dev.decant.server.StoreAdmin;
+import dev.decant.server.StoreConfig;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,31 +16,30 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "doctor",
         description = {
-            "Name each setting of the storage nodes that would break a promise.",
-            "It examines the schema and this site's nodes, so run it in each site. It fails only if something breaks."
+            "Name what is unsafe in this configuration, and each storage node that is not ready.",
+            "It examines this site's nodes, so run it in each site. It fails only if it cannot reach them."
         },
         footer = "%nExample:%n  decant doctor --config config.json")
-public final class DoctorVerb implements Callable<Integer> {
-    private record Result(boolean healthy, List<DoctorFinding> findings) {}
+public final class DoctorVerb implements Runnable {
+    private record Finding(String where, String setting, String value, String advice) {}
+
+    private record Result(boolean healthy, List<Finding> findings) {}
 
     @Mixin
     private StorageOptions storage;
 
     @Override
-    public Integer call() {
-        List<DoctorFinding> findings =
-                storage.isOnCassandra() ? storage.ask(CassandraDoctor::examine) : storage.askStore(this::examine);
-        boolean healthy = findings.stream().noneMatch(found -> found.severity() == DoctorFinding.Severity.BREAKS);
-        storage.terminal().show(new Result(healthy, findings), DoctorVerb::text);
-        return (healthy ? ExitCode.OK : ExitCode.FAILED).code();
+    public void run() {
+        List<Finding> findings = storage.askStore(this::examine);
+        storage.terminal().show(new Result(true, findings), DoctorVerb::text);
     }
 
-    /** No setting of Decant's own store breaks a promise. What can be wrong is how it is laid out, and who answers. */
-    private List<DoctorFinding> examine(StoreAdmin admin) {
-        List<DoctorFinding> findings = new ArrayList<>();
-        OwnStoreConfig config = storage.store();
+    /** No setting of the store breaks a promise. What can be wrong is how it is laid out, and who answers. */
+    private List<Finding> examine(StoreAdmin admin) {
+        List<Finding> findings = new ArrayList<>();
+        StoreConfig config = storage.store();
         if (config.cluster() == null) {
-            findings.add(warning(
+            findings.add(new Finding(
                     "this file",
                     "cluster",
                     "none",
@@ -52,13 +47,13 @@ public final class DoctorVerb implements Callable<Integer> {
                             .formatted(admin.cluster())));
         }
         if (config.credentials().tls() == null) {
-            findings.add(warning(
+            findings.add(new Finding(
                     "this file", "tls", "none", "Whoever can listen on the network can read and write every table"));
         }
         List<StoreAdmin.NodeState> nodes = admin.nodes();
         for (StoreAdmin.NodeState it : nodes) {
             if (!it.waitingFor().isEmpty()) {
-                findings.add(warning(
+                findings.add(new Finding(
                         it.node().name(),
                         "state",
                         it.answered() ? "catching-up" : "down",
@@ -70,7 +65,7 @@ public final class DoctorVerb implements Callable<Integer> {
                 .collect(Collectors.groupingBy(NodeRef::ring, TreeMap::new, Collectors.counting()))
                 .forEach((ring, count) -> {
                     if (count < Group.FULL_SEATS) {
-                        findings.add(warning(
+                        findings.add(new Finding(
                                 "ring " + ring,
                                 "nodes",
                                 count.toString(),
@@ -80,20 +75,11 @@ public final class DoctorVerb implements Callable<Integer> {
         return findings;
     }
 
-    private static DoctorFinding warning(String where, String setting, String value, String advice) {
-        return new DoctorFinding(DoctorFinding.Severity.WARNS, where, setting, value, advice);
-    }
-
     private static String text(Result result) {
         return result.findings().stream()
-                        .map(found -> "%-6s  %s = %s  (%s)%n        %s.%n"
-                                .formatted(
-                                        found.severity(),
-                                        found.setting(),
-                                        found.value(),
-                                        found.where(),
-                                        found.advice()))
+                        .map(found -> "WARNS   %s = %s  (%s)%n        %s.%n"
+                                .formatted(found.setting(), found.value(), found.where(), found.advice()))
                         .collect(joining())
-                + (result.healthy() ? "Nothing here breaks a promise." : "Do not trust this storage with data yet.");
+                + "Nothing here breaks a promise.";
     }
 }

@@ -42,26 +42,17 @@ public final class NodeVerbs {
 
     private static Columns summary(List<StorageNode> nodes) {
         var columns = Columns.headed(
-                "NODE",
-                "SITE",
-                "RING",
-                "STATE",
-                "DISK USED",
-                "DISK FREE",
-                "REQUESTS/S",
-                "HINTS",
-                "COMPACTIONS",
-                "BAD FILES");
+                "NODE", "SITE", "RING", "STATE", "DISK USED", "DISK FREE", "REQUESTS/S", "COMPACTIONS", "BAD FILES");
+
         for (StorageNode node : nodes) {
             columns.row(
                     node.name(),
                     node.site(),
                     node.ring(),
-                    node.state() + (node.stale() ? " (old news)" : ""),
+                    node.state(),
                     Units.bytes(node.usedBytes()),
                     Units.bytes(node.freeBytes()),
                     node.requestsPerSecond(),
-                    Units.bytes(node.hintBytes()),
                     node.pendingCompactions(),
                     node.filesSetAside());
         }

@@ -1,7 +1,6 @@
 package dev.decant.cli.verb;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.decant.cassandra.StoreConfig;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.protocol.RequestRefused;
@@ -9,8 +8,8 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.Config;
 import dev.decant.server.FoundingPlan;
-import dev.decant.server.OwnStoreConfig;
 import dev.decant.server.StoreAdmin;
+import dev.decant.server.StoreConfig;
 import dev.decant.server.json.Json;
 import dev.decant.storage.StorageConfig;
 import java.io.IOException;
@@ -52,39 +51,35 @@ final class StorageOptions {
         return new Terminal(command.commandLine(), json);
     }
 
-    <T> T ask(Function<StoreConfig, T> question) {
-        StoreConfig config = read();
-        return answerOf(() -> question.apply(config));
-    }
-
-    boolean isOnCassandra() {
-        return field("store").isMissingNode() && node().isEmpty();
-    }
-
     /** The node whose own configuration this is, if it is one's. */
     Optional<StorageConfig> node() {
         return field("seeds").isMissingNode() ? Optional.empty() : Optional.of(parse(file, StorageConfig.class));
     }
 
-    OwnStoreConfig store() {
-        return node().map(it -> new OwnStoreConfig(
+    StoreConfig store() {
+        return node().map(it -> new StoreConfig(
                         it.cluster(),
                         Stream.concat(Stream.of(it.address()), it.seeds().stream())
                                 .distinct()
                                 .toList(),
                         it.credentials()))
-                .or(() -> Optional.ofNullable(parse(file, Config.class).store()))
-                .orElseThrow(() -> ExitCode.USAGE.because(
-                        file + " has no \"store\". On Cassandra, use the host's control script"));
+                .orElseGet(() -> config().store());
     }
 
     <T> T askStore(Function<StoreAdmin, T> question) {
-        Duration lease = node().map(StorageConfig::lease)
-                .orElseGet(() -> parse(file, Config.class).lease());
+        Duration lease = node().map(StorageConfig::lease).orElseGet(() -> config().lease());
         try (StoreAdmin admin = new StoreAdmin(store(), field("site").asText(), lease)) {
             return answerOf(() -> question.apply(admin));
         } catch (IllegalArgumentException e) {
             throw ExitCode.USAGE.because(file + ": " + e.getMessage());
+        }
+    }
+
+    private Config config() {
+        try {
+            return Config.read(file);
+        } catch (IllegalArgumentException e) {
+            throw ExitCode.USAGE.because(e.getMessage());
         }
     }
 
@@ -121,18 +116,6 @@ final class StorageOptions {
         List<String> sites = new ArrayList<>();
         field("sites").forEach(site -> sites.add(site.asText()));
         return sites;
-    }
-
-    private StoreConfig read() {
-        try {
-            JsonNode storage = field("storage");
-            if (!storage.isObject()) {
-                throw ExitCode.USAGE.because(file + " has no \"storage\"");
-            }
-            return Json.read(Json.write(storage), StoreConfig.class);
-        } catch (IllegalArgumentException e) {
-            throw ExitCode.USAGE.because(file + ": " + e.getMessage());
-        }
     }
 
     private JsonNode field(String name) {

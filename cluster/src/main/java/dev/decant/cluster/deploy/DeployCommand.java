@@ -34,7 +34,7 @@ public final class DeployCommand {
                             description = "Keep it: it holds the secrets.")
                     Path out) {
         TopologyFile file = TopologyFile.read(source);
-        Topology topology = file.topology(DeploymentWriter.storeOf(out));
+        Topology topology = file.topology();
         topology.rings().forEach(this::warnIfSmall);
         try {
             DeploymentWriter writer = new DeploymentWriter(file, out);

@@ -4,20 +4,17 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.cluster.ClassPaths;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterFile;
 import dev.decant.cluster.ClusterFolder;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.LaunchOptions;
-import dev.decant.cluster.layout.NodeFiles;
 import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.StoreFiles;
-import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.layout.Template;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.cluster.layout.WholeFile;
@@ -51,18 +48,14 @@ final class DeploymentWriter {
     /** The nodes of each ring that was ever rendered here: one that the topology has dropped may still hold tables. */
     private final Map<String, List<String>> everyRing;
 
-    private final Path heapMeter = ClassPaths.heapMeter().getFileName();
     /** For each host's control script: the name, role and port of its processes. */
     private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
 
     DeploymentWriter(TopologyFile file, Path out) throws IOException {
-        this(file, out, storeOf(out));
-    }
-
-    DeploymentWriter(TopologyFile file, Path out, StoreKind store) throws IOException {
+        requireThisStore(out);
         this.file = file;
         this.paths = file.paths();
-        this.topology = file.topology(store);
+        this.topology = file.topology();
         this.out = out.toAbsolutePath().normalize();
         this.everyRing = requireSameRings();
         Path secrets = this.out.resolve("secrets");
@@ -78,16 +71,13 @@ final class DeploymentWriter {
         }
     }
 
-    /** A folder stays with the store of its first render, whatever the environment says later. */
-    static StoreKind storeOf(Path out) {
+    private static void requireThisStore(Path out) {
         Path listed = out.resolve("cluster.json");
-        StoreKind wanted = StoreKind.OWN;
-        StoreKind kept = Files.exists(listed) ? ClusterFile.read(listed).storeKind() : wanted;
-        if (kept == StoreKind.CASSANDRA && wanted == StoreKind.OWN) {
-            throw new ClusterException(out + " was rendered for Cassandra, and nothing carries its tables over. Unset"
-                    + " DECANT_STORE; or, if it never ran, render into a new folder");
+        if (Files.exists(listed) && ClusterFile.read(listed).predatesTheStore()) {
+            throw new ClusterException(
+                    out
+                            + " was rendered for Cassandra. Follow docs/upgrading.md; or, if it never ran, render into a new folder");
         }
-        return kept;
     }
 
     /** By an earlier render, or by hand, which may have left the field with another value. */
@@ -198,10 +188,6 @@ final class DeploymentWriter {
     }
 
     private void writeNode(Ring ring, Ring.Node node) throws IOException {
-        if (topology.isOnCassandra()) {
-            writeCassandraNode(ring, node);
-            return;
-        }
         LaunchOptions launch = launch(node.name(), List.of(Path.of(paths.release(), "lib", "*")));
         ProcessFiles files = new StoreFiles(topology, credentials)
                 .ofNode(
@@ -212,15 +198,6 @@ final class DeploymentWriter {
                         launch,
                         StorageMain.class.getName());
         place(files, node.address(), node.name(), "storage", Ring.HTTP_PORT);
-    }
-
-    private void writeCassandraNode(Ring ring, Ring.Node node) throws IOException {
-        Path jars = Path.of(paths.release(), "lib", "node");
-        LaunchOptions launch = launch(node.name(), List.of(jars.resolve("*")));
-        Path data = Path.of(paths.data(), node.name());
-        ProcessFiles files = new NodeFiles(topology, credentials, ring, node, data, Path.of(paths.state(), node.name()))
-                .render(file.sizeOf(ring), launch, jars.resolve(heapMeter));
-        place(files, node.address(), node.name(), "storage", Ring.CQL_PORT);
     }
 
     private void writeService(ServiceProcess service) throws IOException {
@@ -251,7 +228,6 @@ final class DeploymentWriter {
     private void writeControl(String host) throws IOException {
         String script = new Template("control.sh")
                 .with("host", host)
-                .with("store", topology.isOnCassandra() ? "cassandra" : "own")
                 .with("release", paths.release())
                 .with("processes", String.join("\n", processesByHost.get(host)))
                 .with("config", paths.config())

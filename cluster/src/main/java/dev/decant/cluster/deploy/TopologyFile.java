@@ -3,15 +3,14 @@ package dev.decant.cluster.deploy;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import dev.decant.cassandra.PlacementConfig.Profile;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.layout.JvmSize;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
-import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.layout.Topology;
+import dev.decant.mover.config.Placement.Profile;
 import dev.decant.protocol.row.PlacementName;
-import dev.decant.server.OwnStoreConfig;
+import dev.decant.server.StoreConfig;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -132,7 +131,7 @@ record TopologyFile(
                 "give placements, each with its ring");
         require(sites != null && !sites.isEmpty(), "give sites");
         require(
-                cluster == null || cluster.matches(OwnStoreConfig.CLUSTER_ID),
+                cluster == null || cluster.matches(StoreConfig.CLUSTER_ID),
                 "cluster must be the 16 digits that decant init printed");
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
         paths = requireNonNullElse(paths, new Paths(null, null, null, null, null));
@@ -167,13 +166,13 @@ record TopologyFile(
                 "site " + site + " must have hosts for exactly the rings " + rings));
         retired.forEach(site -> require(
                 sites.containsKey(site),
-                "leave the retired site " + site + " under sites as it was, since the others' tokens depend on it"));
+                "leave the retired site " + site + " under sites as it was, since the sites' numbers depend on it"));
         require(!retired.containsAll(sites.keySet()), "not every site can be retired");
         sizes.keySet()
                 .forEach(key -> require(
                         rings.contains(key) != (key.equals("server") || key.equals("mover")),
                         "sizes has " + key + ", which is not one of " + rings + ", server and mover"));
-        Topology topology = topology(StoreKind.OWN);
+        Topology topology = topology();
         requireDistinct(
                 topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address));
         requireDistinct(topology.services().stream().map(service -> service.address() + ":" + service.port()));
@@ -184,12 +183,7 @@ record TopologyFile(
         places.forEach(place -> require(seen.add(place), place + " is listed twice"));
     }
 
-    Topology topology(StoreKind store) {
-        if (store == StoreKind.CASSANDRA
-                && (cluster != null
-                        || sites.values().stream().anyMatch(it -> !it.racks().isEmpty()))) {
-            throw new ClusterException("a topology's cluster and racks need DECANT_STORE=own");
-        }
+    Topology topology() {
         List<ServiceProcess> services = new ArrayList<>();
         sites.forEach((site, parts) -> {
             if (!retired.contains(site)) {
@@ -214,8 +208,6 @@ record TopologyFile(
                 catalogRing,
                 services,
                 lease,
-                true,
-                store,
                 Optional.ofNullable(cluster));
     }
 

@@ -10,7 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 
 /**
- * Sees every connection that a rigged process opens, through Netty's own extension point, so that neither Cassandra nor
+ * Sees every connection that a rigged process opens, through Netty's own extension point, so that neither the node nor
  * the server needs a hook. It acts below TLS, on addresses and bytes alone.
  */
 public final class ConnectionInterceptor extends ChannelInitializerExtension {

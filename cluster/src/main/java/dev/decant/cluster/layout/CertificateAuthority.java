@@ -97,22 +97,9 @@ public final class CertificateAuthority {
         return certificateFile;
     }
 
-    /** Only a storage node's certificate can open a connection to another node: a server's cannot join a ring. */
-    void certifyNode(ProcessFiles files, Ring.Node node) throws IOException {
-        certify(files, node.name(), node.address(), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
-    }
-
-    /** On Decant's own store a server or a mover calls every node itself. */
-    void certifyCaller(ProcessFiles files, ServiceProcess service) throws IOException {
-        certify(files, service.name(), service.address(), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
-    }
-
-    void certifyService(ProcessFiles files, ServiceProcess service) throws IOException {
-        certify(files, service.name(), service.address(), KeyPurposeId.id_kp_serverAuth);
-    }
-
-    private void certify(ProcessFiles files, String process, String address, KeyPurposeId... purposes)
-            throws IOException {
+    /** Every process both listens and calls the storage nodes. */
+    void certify(ProcessFiles files, String process, String address) throws IOException {
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         KeyPair pair = newKeyPair();
         int form = IPAddress.isValid(address) ? GeneralName.iPAddress : GeneralName.dNSName;
         X509v3CertificateBuilder draft = draft(name, new X500Name("CN=" + process), pair, ISSUED_INCARNATION)

@@ -6,15 +6,14 @@ import java.util.List;
 /**
  * One process's share of its machine.
  *
- * @param cores how many cores the JVM, Netty and Cassandra size their thread pools for; zero for all
- * @param frugal true for the serial collector and the quick compiler alone. A node starts on 4.8 s of CPU instead of 10
- *     to 11, and three of them serve their first 20 s on 30 s instead of 54. Off, since after a minute the full
- *     compiler is ahead (26.7 s against 28.9) and a deployment runs for longer. Turn it on where cores are so few that
+ * @param cores how many cores the JVM and Netty size their thread pools for; zero for all
+ * @param frugal true for the serial collector and the quick compiler alone. A process starts on about half the
+ *     CPU. Off, since after a minute the full compiler is ahead, and a deployment runs for longer. Turn it on where cores are so few that
  *     compiling and collecting in the background costs more than it gives. Journal 0021
  */
 public record JvmSize(int heapMiB, int cores, boolean frugal) {
     private static final List<String> FRUGAL = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
-    /** What outlives one collection is mostly in a memtable or a cache, and would else be copied in fourteen more pauses. */
+    /** What outlives one collection is mostly in a cache, and would else be copied in fourteen more pauses. */
     private static final List<String> LOW_PAUSE =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1");
 

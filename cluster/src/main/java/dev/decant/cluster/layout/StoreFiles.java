@@ -1,7 +1,7 @@
 package dev.decant.cluster.layout;
 
 import dev.decant.server.FoundingPlan;
-import dev.decant.server.OwnStoreConfig;
+import dev.decant.server.StoreConfig;
 import dev.decant.store.format.NodeRef;
 import dev.decant.wire.WireCredentials;
 import java.io.IOException;
@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The files of a deployment on Decant's own store: each node's, and what the other processes need to reach the nodes. */
+/** Each storage node's files, and what the other processes need to reach the nodes. */
 public record StoreFiles(Topology topology, Credentials credentials) {
     public static final String NODE_CONFIG = "node.json";
 
@@ -23,7 +23,7 @@ public record StoreFiles(Topology topology, Credentials credentials) {
             throws IOException {
         ProcessFiles files = new ProcessFiles();
         if (credentials.secure()) {
-            credentials.authority().orElseThrow().certifyNode(files, node);
+            credentials.authority().orElseThrow().certify(files, node.name(), node.address());
         }
         Map<String, Object> config = new LinkedHashMap<>();
         config.put("name", node.name());
@@ -52,15 +52,15 @@ public record StoreFiles(Topology topology, Credentials credentials) {
     }
 
     /** @param folder holds the process's certificates */
-    public OwnStoreConfig accessOf(ServiceProcess service, Path folder) {
-        return new OwnStoreConfig(
+    public StoreConfig accessOf(ServiceProcess service, Path folder) {
+        return new StoreConfig(
                 topology.cluster().orElse(null), seedsIn(service.site(), service.name()), credentialsIn(folder));
     }
 
     /** Adds what a server, a mover or a command shows to the nodes. */
     public ProcessFiles certify(ServiceProcess service, ProcessFiles files) throws IOException {
         if (credentials.secure()) {
-            credentials.authority().orElseThrow().certifyCaller(files, service);
+            credentials.authority().orElseThrow().certify(files, service.name(), service.address());
         }
         return files;
     }

@@ -10,10 +10,9 @@ import java.util.Set;
  * Every process of one deployment.
  *
  * @param name keeps the rings of two deployments from ever joining
- * @param retired those of the sites that are given up. Their nodes keep their places in the rings, on which the tokens depend
+ * @param retired those of the sites that are given up
  * @param placements the ring of each placement
  * @param coldPlacements those that trade the speed of reads for disk space
- * @param bulk false to copy and sweep through CQL alone
  * @param cluster the id that {@code decant init} gave it, once that is known
  */
 public record Topology(
@@ -26,27 +25,11 @@ public record Topology(
         String catalogRing,
         List<ServiceProcess> services,
         Duration lease,
-        boolean bulk,
-        StoreKind store,
+
         Optional<String> cluster) {
     public Topology foundedAs(String id) {
         return new Topology(
-                name,
-                sites,
-                retired,
-                rings,
-                placements,
-                coldPlacements,
-                catalogRing,
-                services,
-                lease,
-                bulk,
-                store,
-                Optional.of(id));
-    }
-
-    public boolean isOnCassandra() {
-        return store == StoreKind.CASSANDRA;
+                name, sites, retired, rings, placements, coldPlacements, catalogRing, services, lease, Optional.of(id));
     }
 
     public List<String> remainingSites() {

@@ -1,18 +1,15 @@
 #!/usr/bin/env bash
 # Runs this host's Decant processes without systemd, and sees those that systemd runs. Written by `decant deploy render`.
 #
-#   control start|stop|status|wait|go-on [--founding] [storage|server|mover|NAME]
+#   control start|stop|status|wait|go-on [storage|server|mover|NAME]
 #
 # status fails unless each process listens; wait waits up to 10 minutes for that.
 # go-on has a storage node that is catching up do without the other sites' nodes that are down: read the runbook first.
-# --founding is for a Cassandra ring's very first start and no other: it tells a node that its empty disk lacks nothing.
 set -euo pipefail
 
 processes='${processes}'
 verb=${1:-}
 shift || true
-founding=
-if [ "${1:-}" = --founding ]; then founding=$1; shift; fi
 only=${1:-}
 
 pid() { cat "${state}/$name.pid" 2>/dev/null; }
@@ -24,17 +21,14 @@ among() {
 }
 started_here() { among "/proc/$(pid)/cmdline"; }
 running() { started_here || among /proc/[0-9]*/cmdline; }
-is_own_node() { [ "$role ${store}" = 'storage own' ]; }
 says_ready() { printf 'GET /readyz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n' >&3 && read -r -t 5 _ code _ <&3 && [ "$code" = 200 ]; }
-listening() { (exec 3<>"/dev/tcp/${host}/$port" && { ! is_own_node || says_ready; }) 2>/dev/null; }
+listening() { (exec 3<>"/dev/tcp/${host}/$port" && { [ "$role" != storage ] || says_ready; }) 2>/dev/null; }
 
 start() {
   running && return
   mkdir -p "${state}" "${logs}"
-  local flag=
-  [ "$role" = storage ] && ! is_own_node && flag=$founding
   set -m
-  MALLOC_ARENA_MAX=4 nohup "${JAVA_HOME:+$JAVA_HOME/bin/}java" "@${config}/$name/java.args" $flag \
+  MALLOC_ARENA_MAX=4 nohup "${JAVA_HOME:+$JAVA_HOME/bin/}java" "@${config}/$name/java.args" \
     </dev/null >>"${logs}/$name.log" 2>&1 &
   echo $! >"${state}/$name.pid"
   set +m
@@ -65,11 +59,8 @@ go_on() {
   [ "$role" = storage ] || return 0
   if ! running || listening; then
     report
-  elif is_own_node; then
-    "${release}/bin/decant" node go-on --config "${config}/$name/node.json" </dev/null || failed=1
   else
-    touch "${state}/$name/go-on"
-    echo "$name goes on"
+    "${release}/bin/decant" node go-on --config "${config}/$name/node.json" </dev/null || failed=1
   fi
 }
 
@@ -93,6 +84,6 @@ case $verb in
   status) each report ;;
   wait) each await_port; each report ;;
   go-on) each go_on ;;
-  *) sed -n '4,8s/^# \?//p' "$0" >&2; exit 2 ;;
+  *) sed -n '4,7s/^# \?//p' "$0" >&2; exit 2 ;;
 esac
 exit $failed

@@ -25,11 +25,13 @@ class ControlScriptTest {
 
     private void render(String config) throws IOException {
         Files.createDirectories(dir.resolve("node"));
+        Path command = Files.createDirectories(dir.resolve("bin")).resolve("decant");
+        Files.writeString(command, "#!/bin/sh\necho \"$@\" >" + dir.resolve("arguments") + "\necho node goes on\n");
+        assertThat(command.toFile().setExecutable(true)).isTrue();
         Files.writeString(
                 dir.resolve("control"),
                 new Template("control.sh")
                         .with("host", "127.0.0.1")
-                        .with("store", "cassandra")
                         .with("release", dir)
                         .with("processes", "node storage 1")
                         .with("config", config)
@@ -44,7 +46,7 @@ class ControlScriptTest {
         try {
             assertThat(control("status").text()).isEqualTo("node starting");
             assertThat(control("go-on")).isEqualTo(new Outcome(0, "node goes on"));
-            assertThat(dir.resolve("node/go-on")).exists();
+            assertThat(dir.resolve("arguments")).hasContent("node go-on --config " + dir.resolve("node/node.json"));
 
             assertThat(control("start").code()).isZero();
             assertThat(dir.resolve("node.pid")).doesNotExist();

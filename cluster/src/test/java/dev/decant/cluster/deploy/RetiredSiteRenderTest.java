@@ -3,9 +3,11 @@ package dev.decant.cluster.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,19 +34,18 @@ class RetiredSiteRenderTest {
     private Path dir;
 
     @Test
-    void aRetiredSiteIsNoPeerAndNeedsNoHostInANewRingButTheOthersKeepTheirTokens() throws IOException {
+    void aRetiredSiteIsNoPeerAndNeedsNoHostInANewRing() throws IOException {
         Path hosts = dir.resolve("out/hosts");
         Path node = hosts.resolve("10.2.0.1/east-main-1");
         render(BEFORE);
-        String yaml = Files.readString(node.resolve("cassandra.yaml"));
+        assertThat(StorageConfig.read(node.resolve("node.json")).seeds()).contains("10.1.0.1:7000");
 
         render(AFTER);
 
-        assertThat(node.resolve("cassandra.yaml")).hasContent(yaml);
-        assertThat(node.resolve("node.properties")).content().contains("distant=10.3.0.1\n");
-        assertThat(hosts.resolve("10.2.1.1/east-big-1/node.properties"))
-                .content()
-                .contains("distant=10.3.1.1\n");
+        for (Path config : List.of(node, hosts.resolve("10.2.1.1/east-big-1"))) {
+            assertThat(StorageConfig.read(config.resolve("node.json")).seeds())
+                    .containsExactly("10.2.0.1:7000", "10.3.0.1:7000");
+        }
         assertThat(hosts.resolve("10.2.0.1/east-server-1/config.json"))
                 .content()
                 .contains("\"west\"");

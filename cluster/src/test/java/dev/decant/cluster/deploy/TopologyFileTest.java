@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
-import dev.decant.cluster.layout.StoreKind;
 import dev.decant.cluster.layout.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +22,7 @@ class TopologyFileTest {
 
     @Test
     void theLargeExampleHasAThousandMachinesAnd600Servers() {
-        Topology topology = TopologyFile.read(EXAMPLES.resolve("thousand.yaml")).topology(StoreKind.CASSANDRA);
+        Topology topology = TopologyFile.read(EXAMPLES.resolve("thousand.yaml")).topology();
 
         Stream<String> hosts = Stream.concat(
                 topology.rings().stream().flatMap(ring -> ring.nodes().stream()).map(Ring.Node::address),
@@ -108,6 +107,6 @@ class TopologyFileTest {
 
     private static Topology read(Path dir, String yaml) throws IOException {
         return TopologyFile.read(Files.writeString(dir.resolve("topology.yaml"), yaml))
-                .topology(StoreKind.CASSANDRA);
+                .topology();
     }
 }

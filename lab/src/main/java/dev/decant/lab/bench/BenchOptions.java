@@ -1,7 +1,6 @@
 package dev.decant.lab.bench;
 
 import dev.decant.cluster.ClusterShape;
-import dev.decant.cluster.layout.StoreKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +31,6 @@ final class BenchOptions {
     @Option(names = "--separate-rings", description = "Give each placement a ring of its own.")
     boolean separateRings;
 
-    /**
-     * Gives the baseline of journal 0091. Off, since it is far dearer: 1,350 to 1,690 µs of CPU a row against 182 to
-     * 318 (journal 0045). Turn it on to compare a commit with that.
-     */
-    @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on a ring without the bulk service.")
-    boolean cqlOnly;
-
     @Option(names = "--rate", description = "Requests a second. Default: half of the capacity that it measures.")
     int rate;
 
@@ -61,12 +53,7 @@ final class BenchOptions {
                 .movers(movers)
                 .nodes(nodes)
                 .servers(servers)
-                .sharedRing(!separateRings)
-                .cqlOnly(cqlOnly);
-    }
-
-    boolean isOnCassandra() {
-        return shape().store() == StoreKind.CASSANDRA;
+                .sharedRing(!separateRings);
     }
 
     Duration warmUp() {

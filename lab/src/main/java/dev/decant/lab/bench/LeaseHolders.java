@@ -1,6 +1,5 @@
 package dev.decant.lab.bench;
 
-import dev.decant.bulk.BulkClient;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.mover.config.Durations;
@@ -8,17 +7,17 @@ import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.role.StorePorts;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.server.port.UdpWakeupChannel;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * API servers without clients, many in this one process, since 600 JVMs do not fit on a machine. Each is core's whole
+ * API servers without clients, many in this one process, since 600 JVMs do not fit on a machine. Each is a whole
  * server, with its own lease and wakeup channel on the real catalog. They share a site's connections, so they show what
  * leases cost storage and movers, and not what a process costs.
  */
@@ -26,7 +25,6 @@ final class LeaseHolders implements AutoCloseable {
     private final LocalCluster cluster;
     private final List<SiteStore> sites;
     private int holders;
-    private final BulkClient noBulk = new BulkClient(Runnable::run, placement -> Optional.empty(), List.of(), () -> {});
 
     LeaseHolders(LocalCluster cluster) {
         this.cluster = cluster;
@@ -48,25 +46,18 @@ final class LeaseHolders implements AutoCloseable {
     private ServerRole newRole(SiteStore site, String name) {
         UdpWakeupChannel wakeup = new UdpWakeupChannel(site.loop(), InetAddress.getLoopbackAddress());
 
-        Ports ports = new Ports(
-                site.loop(),
-                site.metadata(),
-                site.rows(),
-                noBulk,
-                noBulk.changeLog(),
-                wakeup,
-                (event, subject, detail) -> {});
+        Ports ports = StorePorts.of(site.store(), wakeup);
         PlacementRegistry placements = new PlacementRegistry(ports, Limits.STANDARD, List.of());
         Duration lease = Durations.parse(cluster.file().lease());
-        return site.newServer()
-                .apply(
-                        ports,
-                        new Settings(
-                                new SiteRegistry(ports, Limits.STANDARD, site.site(), cluster.sites()),
-                                name,
-                                lease,
-                                placements,
-                                Limits.STANDARD));
+        return new ServerRole(
+                ports,
+                new Settings(
+                        new SiteRegistry(ports, Limits.STANDARD, site.site(), cluster.sites()),
+                        name,
+                        lease,
+                        placements,
+                        Limits.STANDARD),
+                site.store());
     }
 
     @Override

@@ -3,42 +3,28 @@ package dev.decant.lab.bench;
 import static java.util.stream.Collectors.toSet;
 
 import dev.decant.client.DecantClient;
-import dev.decant.lab.bench.ReferenceCopy.Piece;
-import dev.decant.lab.bench.ReferenceCopy.Style;
 import dev.decant.lab.bench.Workload.PlannedMove;
 import dev.decant.lab.history.Table;
-import dev.decant.protocol.row.HashRange;
-import dev.decant.protocol.row.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The main job: how fast, and at what cost, tables move under traffic, beside two copies that verify nothing. */
-@Command(name = "move", description = "Move tables under traffic, beside two plain copies with the driver.")
+/** The main job: how fast, and at what cost, tables move under traffic. */
+@Command(name = "move", description = "Move tables under traffic, and check every answer.")
 final class MoveBench implements Callable<Integer> {
     private static final double SKEW = 1.4;
     private static final int SMALL_TABLES = 20;
     private static final int SMALL_DOCS = 1_000;
     private static final double WARM_UP_SHARE = 0.15;
-    private static final double RAW_COPY_SHARE = 0.25;
-    private static final double ROW_BY_ROW_SHARE = 0.05;
-    /** Commit logs, the small tables, and files that are being compacted. */
+    /** Write-ahead logs, the small tables, and files that are being compacted. */
     private static final double SPARE_MEGABYTES = 400;
-
-    private static final int DOCS_PER_PIECE = 4_096;
 
     @Mixin
     private BenchOptions setup;
@@ -48,16 +34,6 @@ final class MoveBench implements Callable<Integer> {
 
     @Option(names = "--tables", description = "How many tables move. As many stay. Default: ${DEFAULT-VALUE}.")
     private int tables = 48;
-
-    /**
-     * Saves the time and disk of two plain copies (not measured). Off, since a move's figures are judged beside theirs.
-     * Turn it on to compare two commits, as journal 0113 does.
-     */
-    @Option(names = "--no-references", description = "Leave out rawCopy and rowByRow.")
-    private boolean skipReferences;
-
-    @Option(names = "--reference-workers", description = "Scans at once in rawCopy. Default: ${DEFAULT-VALUE}.")
-    private int referenceWorkers = 16;
 
     private final Report report = new Report();
 
@@ -70,14 +46,10 @@ final class MoveBench implements Callable<Integer> {
             P99Ratio p99Ratio,
             double smallMoveSecondsP95,
             long failedRequests,
-            long violations,
-            Cost rawCopy,
-            Cost rowByRow) {}
+            long violations) {}
 
     @Override
     public Integer call() throws IOException {
-        // They are copies through CQL.
-        skipReferences |= !setup.isOnCassandra();
         requireRoom();
         List<Table> moving = Workload.heavyTailed("moving", tables, megabytes, SKEW);
         List<Table> warmUp = Workload.heavyTailed("warm-up", 6, megabytes * WARM_UP_SHARE, SKEW);
@@ -99,9 +71,9 @@ final class MoveBench implements Callable<Integer> {
         }
     }
 
-    /** Every site keeps up to three replicas of the tables, of their mirrors, and of what the references copy. */
+    /** Every site keeps up to three replicas of the tables and of their mirrors. */
     private void requireRoom() throws IOException {
-        double copies = 2 * (1 + WARM_UP_SHARE) + (skipReferences ? 0 : RAW_COPY_SHARE + 2 * ROW_BY_ROW_SHARE);
+        double copies = 2 * (1 + WARM_UP_SHARE);
         int replicas = setup.sites * Math.min(3, setup.nodes);
         Path where = (setup.dir != null ? setup.dir : Path.of(System.getProperty("java.io.tmpdir"))).toAbsolutePath();
         double free = Files.getFileStore(Files.createDirectories(where)).getUsableSpace() / 1e6;
@@ -120,7 +92,6 @@ final class MoveBench implements Callable<Integer> {
         DecantClient client = bed.operator();
         MoveOperator operator = new MoveOperator(client);
         List<PlannedMove> trips = Workload.trips(moving);
-        List<Piece> pieces = pieces(client, trips);
         Set<String> names = moving.stream().map(Table::name).collect(toSet());
 
         operator.move(Workload.trips(warmUp), Duration.ZERO);
@@ -137,11 +108,10 @@ final class MoveBench implements Callable<Integer> {
         bed.quiesce();
         MeasuredPeriod settling = bed.meter().sample();
         MeasuredPeriod after = bed.quietWindow();
-        Cost move = cost("move", Workload.docs(moving), busy, settling, before, after);
+        Cost move = cost(Workload.docs(moving), busy, settling, before, after);
         report.result("after    %s", after);
         long failed = bed.meter().failedRequests();
 
-        List<Cost> references = skipReferences ? Collections.nCopies(2, null) : references(bed, pieces, after);
         return new Figures(
                 move.mbPerSecond(),
                 move.cpuMicrosPerRow(),
@@ -149,9 +119,7 @@ final class MoveBench implements Callable<Integer> {
                 move.p99Ratio(),
                 smallSeconds,
                 failed,
-                bed.verify().violations(),
-                references.get(0),
-                references.get(1));
+                bed.verify().violations());
     }
 
     private double smallMoves(MoveOperator operator, List<Table> small) {
@@ -163,38 +131,9 @@ final class MoveBench implements Callable<Integer> {
         return Report.round(p95);
     }
 
-    /**
-     * They read the retained copies, so the very rows that the move read. They run last, because an unpaced copy can
-     * leave hints behind that would disturb the windows after it.
-     */
-    private List<Cost> references(Testbed bed, List<Piece> pieces, MeasuredPeriod quiet) {
-        try (ReferenceCopy copy = new ReferenceCopy(bed.cluster())) {
-            List<Piece> sample = pieces.subList(0, (int) Math.ceil(pieces.size() * ROW_BY_ROW_SHARE));
-            List<Piece> raw = pieces.subList(0, (int) Math.ceil(pieces.size() * RAW_COPY_SHARE));
-            copy.copy(elsewhere(sample), Style.BATCHES, referenceWorkers);
-            bed.quiesce(copy::storage);
-            return List.of(
-                    reference("rawCopy", bed, copy, quiet, () -> copy.copy(raw, Style.BATCHES, referenceWorkers)),
-                    reference("rowByRow", bed, copy, quiet, () -> copy.copy(elsewhere(sample), Style.ROW_BY_ROW, 4)));
-        }
-    }
-
-    private Cost reference(String name, Testbed bed, ReferenceCopy copy, MeasuredPeriod quiet, LongSupplier work) {
-        bed.meter().sample();
-        long rows = work.getAsLong();
-        MeasuredPeriod busy = bed.meter().sample();
-        bed.quiesce(copy::storage);
-        return cost(name, rows, busy, bed.meter().sample(), quiet, quiet);
-    }
-
     /** Speed and latency count until the work is done; CPU and bytes until its flushes and compactions are too. */
     private Cost cost(
-            String name,
-            long rows,
-            MeasuredPeriod busy,
-            MeasuredPeriod settling,
-            MeasuredPeriod before,
-            MeasuredPeriod after) {
+            long rows, MeasuredPeriod busy, MeasuredPeriod settling, MeasuredPeriod before, MeasuredPeriod after) {
         double bytes = rows * Workload.BYTES_PER_DOC;
         MeasuredPeriod extra = busy.plus(settling).beyond(before);
         Cost cost = new Cost(
@@ -202,38 +141,10 @@ final class MoveBench implements Callable<Integer> {
                 Report.round(extra.totalCpuSeconds() * 1e6 / rows),
                 Report.round(extra.crossSiteBytes() / bytes),
                 P99Ratio.of(busy, before, after));
-        report.result("%-8s %s; then %.1f s to settle", name, busy, settling.seconds());
+        report.result("move     %s; then %.1f s to settle", busy, settling.seconds());
         report.result(
                 "  %.1f MB/s, %.0f us/row (%s)",
                 cost.mbPerSecond(), cost.cpuMicrosPerRow(), extra.cpuByKind(1e6 / rows));
         return cost;
-    }
-
-    /** In a fixed random order, so that any part of them is a fair sample, and keeps all nodes busy. */
-    private static List<Piece> pieces(DecantClient client, List<PlannedMove> trips) {
-        List<Piece> pieces = new ArrayList<>();
-        for (PlannedMove planned : trips) {
-            Storage from = Preload.primaryOf(client, planned.table());
-            Storage to = newStorage(planned.placement(), planned.shards());
-            int count =
-                    Math.max(to.shards(), Integer.highestOneBit(planned.table().docs() / DOCS_PER_PIECE));
-            IntStream.range(0, count).forEach(n -> pieces.add(new Piece(from, to, HashRange.slice(n, count))));
-        }
-        Collections.shuffle(pieces, new Random(0));
-        return pieces;
-    }
-
-    /** The same pieces into fresh storages, since to overwrite rows is other work than to add them. */
-    private static List<Piece> elsewhere(List<Piece> pieces) {
-        return pieces.stream()
-                .map(piece -> new Piece(
-                        piece.from(),
-                        newStorage(piece.to().placement(), piece.to().shards()),
-                        piece.range()))
-                .toList();
-    }
-
-    private static Storage newStorage(String placement, int shards) {
-        return new Storage(UUID.randomUUID().toString().replace("-", ""), placement, shards);
     }
 }

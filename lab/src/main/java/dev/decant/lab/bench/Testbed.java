@@ -1,12 +1,5 @@
 package dev.decant.lab.bench;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.decant.bulk.BulkClient;
-import dev.decant.bulk.BulkRingConfig;
-import dev.decant.bulk.wire.RpcCredentials;
-import dev.decant.cassandra.Schema;
-import dev.decant.cassandra.StoreConfig;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
@@ -19,7 +12,6 @@ import dev.decant.lab.load.Load;
 import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
-import dev.decant.protocol.row.PlacementName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,9 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -100,20 +89,8 @@ final class Testbed implements AutoCloseable {
         return meter.during(() -> sleep(setup.quiet()));
     }
 
-    /** Returns when all that was written to the placements is in SSTables, and no compaction is due in any site. */
-    void quiesce(Function<String, StoreConfig> storageOfSite) {
-        cluster.sites().stream()
-                .map(storageOfSite)
-                .map(Testbed::quiesce)
-                .toList()
-                .forEach(CompletableFuture::join);
-    }
-
+    /** Returns when no node has a flush or a compaction to do. */
     void quiesce() {
-        if (cluster.isOnCassandra()) {
-            quiesce(cluster::storage);
-            return;
-        }
         ClusterMetrics nodes = new ClusterMetrics(cluster, ClusterProcess.Role.STORAGE);
         long deadline = System.nanoTime() + COMPACTION_PATIENCE.toNanos();
         while (nodes.sum("decant_storage_replicas_compacting") > 0) {
@@ -122,23 +99,6 @@ final class Testbed implements AutoCloseable {
             }
             sleep(Duration.ofMillis(500));
         }
-    }
-
-    private static CompletableFuture<Void> quiesce(StoreConfig site) {
-        BulkClient nodes = new BulkClient(Runnable::run, name -> bulkRing(site, name), List.of(), () -> {});
-        return CompletableFuture.allOf(site.placements().keySet().stream()
-                        .map(site::fullName)
-                        .map(nodes::quiesce)
-                        .toArray(CompletableFuture[]::new))
-                .whenCompleteAsync((done, failure) -> nodes.close());
-    }
-
-    static Optional<BulkRingConfig> bulkRing(StoreConfig site, String name) {
-        return Optional.ofNullable(site.rings().get(PlacementName.parse(name).ring()))
-                .map(ring -> new BulkRingConfig(
-                        Schema.keyspaceOf(name),
-                        ring.bulkAddresses(),
-                        new RpcCredentials(requireNonNull(ring.bulk()).secret(), Optional.empty())));
     }
 
     /** Stops the clients, reads every row in every site, and judges all that was ever answered. */

@@ -8,7 +8,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
-import dev.decant.server.OwnStoreConfig;
+import dev.decant.server.StoreConfig;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreAccess;
@@ -40,7 +40,7 @@ public final class DirectStore implements AutoCloseable {
     private @Nullable String onlyHost;
 
     public DirectStore(LocalCluster cluster, String site) {
-        OwnStoreConfig config = cluster.store(site);
+        StoreConfig config = cluster.store(site);
         Network wire = new WireNetwork(loop, config.credentials());
         Network narrowed = (address, isFar, lane, request, timeout) -> {
             if (onlyHost == null) {

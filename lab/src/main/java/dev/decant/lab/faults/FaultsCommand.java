@@ -55,13 +55,6 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Chooses the operators' orders, and the faults that are random.")
     private long seed = 1;
 
-    /**
-     * Puts a stock ring's path under faults. Off, since it is far dearer: 1,350 to 1,690 µs of CPU a row against 182 to
-     * 318 (journal 0045). Turn it on after changing that path.
-     */
-    @Option(names = "--cql-only", description = "Copy and sweep through CQL, as on rings without the bulk service.")
-    private boolean cqlOnly;
-
     @Override
     public Integer call() {
         ScenarioLength form = brief ? ScenarioLength.SHORT : ScenarioLength.LONG;
@@ -74,8 +67,7 @@ public final class FaultsCommand implements Callable<Integer> {
                         dir.toAbsolutePath(),
                         seed,
                         moves,
-                        diskFaults == null ? OptionalInt.empty() : OptionalInt.of(diskFaults),
-                        cqlOnly)
+                        diskFaults == null ? OptionalInt.empty() : OptionalInt.of(diskFaults))
                 .run(scenarios, lanes, System.err::println);
         results.forEach(System.out::println);
         long passed = results.stream()

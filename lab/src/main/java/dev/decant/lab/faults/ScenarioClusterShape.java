@@ -1,7 +1,6 @@
 package dev.decant.lab.faults;
 
 import dev.decant.cluster.ClusterShape;
-import dev.decant.cluster.layout.StoreKind;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -11,7 +10,7 @@ public enum ScenarioClusterShape {
     REPLICAS,
     /** A ring for each placement and one for the catalog, with one replica in each site. */
     RINGS,
-    /** The same, on nodes that keep no hints. Decant's own have none, so its scenarios lose what is on its way. */
+    /** The same, for scenarios that lose what is on its way between sites. */
     RINGS_WITHOUT_HINTS,
     /** One ring of six nodes in each of two sites, so that no node holds every row. */
     WIDE,
@@ -36,13 +35,10 @@ public enum ScenarioClusterShape {
         if (form == ScenarioLength.SHORT && !ScenarioLength.SMALL_MACHINE) {
             shape.lease(Duration.ofSeconds(4));
         }
-        if (this == LAST_RELEASE) {
-            shape.store(StoreKind.CASSANDRA);
-        }
         return switch (this) {
             case REPLICAS, SECURE, LAST_RELEASE ->
                 shape.nodes(3).sharedRing(true).secure(this == SECURE);
-            case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true).hints(this == RINGS);
+            case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true);
             case SPARE_SITE ->
                 shape.sites(form.of(3, 4))
                         .nodes(form.of(1, 3))

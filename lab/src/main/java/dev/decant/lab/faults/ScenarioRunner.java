@@ -27,10 +27,8 @@ import java.util.stream.IntStream;
  * @param seed chooses the operators' and the soak's moves; real processes never repeat a run exactly
  * @param soakMoves how many moves each soak must see promoted
  * @param diskFaults how many faults each scenario of bad disks deals, if not its usual number
- * @param cqlOnly whether moves do without the bulk service
  */
-public record ScenarioRunner(
-        ScenarioLength form, Path dir, long seed, int soakMoves, OptionalInt diskFaults, boolean cqlOnly) {
+public record ScenarioRunner(ScenarioLength form, Path dir, long seed, int soakMoves, OptionalInt diskFaults) {
 
     /** An overload would starve the other lanes too, so it runs alone. */
     private static final ReadWriteLock MACHINE = new ReentrantReadWriteLock(true);
@@ -83,7 +81,7 @@ public record ScenarioRunner(
     }
 
     private FaultCluster up(ScenarioClusterShape layout, Path folder) {
-        ClusterShape shape = layout.shape(form).cqlOnly(cqlOnly);
+        ClusterShape shape = layout.shape(form);
         return new FaultCluster(
                 layout.release().map(it -> it.up(dir, folder, shape)).orElseGet(() -> LocalCluster.up(folder, shape)),
                 shape);

@@ -1,11 +1,7 @@
 package dev.decant.lab.faults;
 
-import com.datastax.oss.driver.api.core.cql.Row;
-import dev.decant.cluster.ClusterShape;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 
@@ -22,16 +18,9 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
     static UnpurgedRows find(FaultCluster faultCluster, List<String> sites, Set<String> retired) {
         UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>());
         for (String site : sites) {
-            if (!faultCluster.cluster().isOnCassandra()) {
-                try (DirectStore store = new DirectStore(faultCluster.cluster(), site)) {
-                    found.lookIn(store, site, retired);
-                }
-                continue;
-            }
-            for (String placement : ClusterShape.PLACEMENTS) {
-                try (DirectCql cql = new DirectCql(faultCluster, faultCluster.nodeOf(site, placement))) {
-                    found.lookIn(cql, site, "decant_" + placement + ".rows", retired);
-                }
+
+            try (DirectStore store = new DirectStore(faultCluster.cluster(), site)) {
+                found.lookIn(store, site, retired);
             }
         }
         return found;
@@ -45,26 +34,6 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
             }
             if (retired.contains(id)) {
                 shards.add(new Shard(site, id, held.state() + " on " + held.node()));
-            }
-        }
-    }
-
-    private void lookIn(DirectCql cql, String site, String table, Set<String> retired) {
-        for (Row partition : cql.run("SELECT DISTINCT storage, shard FROM " + table)) {
-            String id = HexFormat.of().formatHex(partition.getByteBuffer(0).array());
-            storages.add(id);
-            if (retired.contains(id)) {
-                Row rows = cql.run("SELECT count(*), max(writetime(cell)) FROM %s WHERE storage = 0x%s AND shard = %d"
-                                .formatted(table, id, partition.getInt(1)))
-                        .get(0);
-                shards.add(new Shard(
-                        site,
-                        id,
-                        "%d rows in shard %d, up to %s"
-                                .formatted(
-                                        rows.getLong(0),
-                                        partition.getInt(1),
-                                        Instant.ofEpochMilli(rows.getLong(1) / 1000))));
             }
         }
     }

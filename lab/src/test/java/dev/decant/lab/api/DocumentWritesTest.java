@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.decant.bulk.BulkNode;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
@@ -19,6 +18,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
@@ -263,7 +263,7 @@ class DocumentWritesTest {
         world.backend().releaseParked();
         world.await(both);
 
-        assertThat(stored.stream().map(DocumentWritesTest::stampOf).distinct()).hasSize(2);
+        assertThat(stored.stream().map(Row::head).distinct()).hasSize(2);
     }
 
     @Test
@@ -295,19 +295,15 @@ class DocumentWritesTest {
 
     private static List<byte[]> textsOfOneChecksum(Version version) {
         Random random = new Random(1);
-        Map<BulkNode.Stamp, byte[]> seen = new HashMap<>();
+        Map<RowHead, byte[]> seen = new HashMap<>();
         while (true) {
             byte[] text = ("{\"n\":\"" + HexFormat.of().toHexDigits(random.nextLong()) + "\"}").getBytes(UTF_8);
             // So the two collide under any salt, as long as it is the same for both.
-            byte[] twin = seen.put(stampOf(Row.document(KEY, version, text)), text);
+            byte[] twin = seen.put(Row.document(KEY, version, text).head(), text);
             if (twin != null) {
                 return List.of(text, twin);
             }
         }
-    }
-
-    private static BulkNode.Stamp stampOf(Row row) {
-        return BulkNode.Stamp.of(row.key(), row.micros(), ByteBuffer.wrap(row.cell()));
     }
 
     private static CompletableFuture<TableStatus> createForRestore(SimulatedProcess<ServerRole> server) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
-import dev.decant.cluster.layout.StoreKind;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Move;
@@ -42,7 +41,6 @@ class OwnStoreIT {
     @Test
     void aTableMovesThroughACancelARollbackAndFailingNodes() {
         ClusterShape shape = new ClusterShape()
-                .store(StoreKind.OWN)
                 .sites(3)
                 .nodes(3)
                 .racks(3)

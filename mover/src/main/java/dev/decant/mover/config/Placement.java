@@ -13,6 +13,17 @@ import java.util.List;
  * @param groups those that new storages are spread over. None on Cassandra
  */
 public record Placement(String name, boolean cold, boolean closed, List<Long> groups) {
+    /** Of a short name. */
+    public static final String NAME = "(?!catalog)[a-z][a-z0-9-]{0,39}";
+
+    /** What a placement's replicas are tuned for. */
+    public enum Profile {
+        /** A point read unpacks as little as it can. */
+        HOT,
+        /** The least disk. */
+        COLD
+    }
+
     public Placement(String name, boolean cold, boolean closed) {
         this(name, cold, closed, List.of());
     }

@@ -1,7 +1,5 @@
 package dev.decant.server.api;
 
-import dev.decant.bulk.NodeStatus;
-import dev.decant.bulk.NodeStatus.Figures;
 import dev.decant.mover.config.Settings;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
@@ -10,6 +8,8 @@ import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.NodeMonitor.RingView;
+import dev.decant.server.monitoring.NodeStatus;
+import dev.decant.server.monitoring.NodeStatus.Figures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +21,11 @@ public record NodeRoutes(Settings settings, NodeMonitor monitor) implements Rout
             String site,
             String ring,
             String state,
-            boolean stale,
+
             @Nullable Long usedBytes,
             @Nullable Long freeBytes,
             @Nullable Long requestsPerSecond,
-            @Nullable Long hintBytes,
+
             @Nullable Long pendingCompactions,
             @Nullable Long filesSetAside) {}
 
@@ -56,11 +56,9 @@ public record NodeRoutes(Settings settings, NodeMonitor monitor) implements Rout
                 node.site(),
                 ring.name(),
                 node.state(),
-                ring.stale() && !node.site().equals(settings.site()),
                 known(figures.usedBytes()),
                 known(figures.freeBytes()),
                 known(figures.requestsPerSecond()),
-                known(figures.hintBytes()),
                 known(figures.pendingCompactions()),
                 known(figures.filesSetAside()));
     }

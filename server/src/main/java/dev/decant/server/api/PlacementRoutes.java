@@ -1,10 +1,9 @@
 package dev.decant.server.api;
 
-import static dev.decant.cassandra.PlacementConfig.NAME;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.decant.cassandra.PlacementConfig.Profile;
 import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.Placement.Profile;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.operations.plan.PlanCommands;
 import dev.decant.operations.plan.TableSurvey;
@@ -79,14 +78,10 @@ public record PlacementRoutes(PlanCommands plans, Function<Placement, Completabl
         });
     }
 
-    /** Its groups or its keyspace come first, as any process may use the placement once it has heard of it. */
+    /** Its groups come first, as any process may use the placement once it has heard of it. */
     private CompletableFuture<Reply> add(ApiCall call) {
-        if (!call.path("name").matches(NAME)) {
-            throw Problem.invalid("invalid-placement", "a placement's name must match " + NAME);
-        }
-        // Its keyspace would be named like the oldest markers of a retired site, which still count.
-        if (call.path("name").startsWith("retired-")) {
-            throw Problem.invalid("invalid-placement", "a new placement's name must not begin with retired-");
+        if (!call.path("name").matches(Placement.NAME)) {
+            throw Problem.invalid("invalid-placement", "a placement's name must match " + Placement.NAME);
         }
         Placement wanted = call.body(Wanted.class).named(call.path("name"));
         PlacementRegistry placements = plans.placements();

@@ -19,16 +19,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Listing the sites, and retiring some for good. */
-public record SiteRoutes(
-        ProtocolLoop loop,
-        Settings settings,
-        SiteReports reports,
-        RepairRequests repairs,
-        Function<List<String>, CompletableFuture<Void>> requireFenceable)
+public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs)
         implements RouteGroup {
 
     record WantedRetirement(List<String> sites) {
@@ -69,9 +63,7 @@ public record SiteRoutes(
                 .filter(it -> !settings.siteRegistry().facts().leaving().contains(it))
                 .toList();
         settings.siteRegistry().requireRetirable(leaving);
-        return requireFenceable
-                .apply(leaving)
-                .thenCompose(fenceable -> reports.silentAmong(remaining))
+        return reports.silentAmong(remaining)
                 .thenCompose(silent -> {
                     if (!silent.isEmpty()) {
                         throw new Problem(

@@ -1,6 +1,5 @@
 package dev.decant.server.http;
 
-import dev.decant.bulk.wire.StrangerRoom;
 import dev.decant.os.HangUp;
 import dev.decant.os.SynFilter;
 import dev.decant.protocol.port.ProtocolLoop;

@@ -1,9 +1,7 @@
 package dev.decant.server.http;
 
-import dev.decant.bulk.wire.StrangerQueue;
-import dev.decant.bulk.wire.StrangerQueue.Stage;
-import dev.decant.bulk.wire.Strangers;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.server.http.StrangerQueue.Stage;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,8 +1,7 @@
 package dev.decant.server.monitoring;
 
-import dev.decant.bulk.NodeStatus;
-import dev.decant.bulk.NodeStatus.Figures;
 import dev.decant.server.monitoring.NodeMonitor.RingView;
+import dev.decant.server.monitoring.NodeStatus.Figures;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -26,10 +25,9 @@ public final class NodeGauges {
                 meters, "ring.failures.to.outage", "How many more nodes must fail for some rows to lose their quorum");
         addState("up", "Whether the node answers reads", NodeStatus.UP);
         addState("catching.up", "Whether the node runs, and answers no reads yet", NodeStatus.CATCHING_UP);
-        addFigure("disk.used.bytes", "What the node's SSTables take", Figures::usedBytes);
+        addFigure("disk.used.bytes", "What the node's replicas take", Figures::usedBytes);
         addFigure("disk.free.bytes", "What is left on the node's disks", Figures::freeBytes);
         addFigure("requests.per.second", "The reads and writes that it serves", Figures::requestsPerSecond);
-        addFigure("hint.bytes", "The writes that it keeps for other nodes", Figures::hintBytes);
         addFigure("pending.compactions", "The compactions that are due or running", Figures::pendingCompactions);
         addFigure("files.set.aside", "The damaged files that wait for an operator", Figures::filesSetAside);
     }

@@ -1,9 +1,7 @@
 package dev.decant.lab.faults.scenario;
 
-import dev.decant.cassandra.Schema;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.DataFolderFaults;
-import dev.decant.lab.faults.DirectCql;
 import dev.decant.lab.faults.DirectStore;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
@@ -124,22 +122,13 @@ public final class BacklogScenarios {
 
     /** Stands for the notifications of thousands of waiting moves. It lies beside the facts, in a partition that nobody reads. */
     private static void writeNotifications(ScenarioRun run, String site, int lines) {
-        if (!run.cluster().isOnCassandra()) {
-            MetadataPartition planted = Catalog.partitionOf("!planted").keptFor(Duration.ofSeconds(10));
-            try (DirectStore store = new DirectStore(run.cluster(), site)) {
-                RetryingCalls.forEach(
-                        IntStream.range(0, lines).boxed(),
-                        32,
-                        line -> store.write(planted, new MetadataRow(site + line % 64, line + 1L, new byte[1])));
-            }
-            return;
-        }
-        try (DirectCql cql = new DirectCql(
-                run.faultCluster(), run.faultCluster().nodes(site, "hot").get(0))) {
-            cql.runMany(
-                    "UPDATE " + Schema.CATALOG + ".lines USING TTL 10 SET value = 0x00"
-                            + " WHERE shelf = 'facts' AND sheet = 'facts#!planted' AND key = ?",
-                    IntStream.range(0, lines).mapToObj(line -> site + line % 64));
+
+        MetadataPartition planted = Catalog.partitionOf("!planted").keptFor(Duration.ofSeconds(10));
+        try (DirectStore store = new DirectStore(run.cluster(), site)) {
+            RetryingCalls.forEach(
+                    IntStream.range(0, lines).boxed(),
+                    32,
+                    line -> store.write(planted, new MetadataRow(site + line % 64, line + 1L, new byte[1])));
         }
     }
 

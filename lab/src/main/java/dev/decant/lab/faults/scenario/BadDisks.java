@@ -71,11 +71,9 @@ public final class BadDisks {
         String site = run.sites().get(random.nextInt(run.sites().size()));
         List<ClusterProcess> nodes = run.faultCluster().nodes(site, "hot");
         int first = random.nextInt(nodes.size());
-        if (!run.cluster().isOnCassandra()) {
-            // Groups do not overlap as ranges of tokens do, so the other two must be of the first one's three.
-            int start = first / REPLICAS * REPLICAS;
-            nodes = nodes.subList(start, start + REPLICAS);
-        }
+        // Groups do not overlap as ranges of tokens do, so the other two must be of the first one's three.
+        int start = first / REPLICAS * REPLICAS;
+        nodes = nodes.subList(start, start + REPLICAS);
         List<DiskFault> faults = List.of(prepare(nodes, first), prepare(nodes, first + 1));
         if (random.nextInt(3) > 0) {
             ClusterProcess third = nodes.get((first + 2) % nodes.size());
@@ -111,8 +109,6 @@ public final class BadDisks {
         faults.forEach(DiskFault::restart);
         faults.forEach(DiskFault::awaitMended);
         run.endFaults();
-        run.expect(
-                !bystanders.contain(run.cluster().isOnCassandra() ? "The disk is" : "replica-joined"),
-                "a node with a good disk had to catch up");
+        run.expect(!bystanders.contain("replica-joined"), "a node with a good disk had to catch up");
     }
 }

@@ -1,15 +1,11 @@
 package dev.decant.lab.faults.scenario;
 
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
-import dev.decant.cassandra.DriverNetwork;
-import dev.decant.cassandra.DriverSettings;
-import dev.decant.cassandra.RingConfig;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.server.OwnStoreConfig;
 import dev.decant.server.StoreAdmin;
+import dev.decant.server.StoreConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -40,11 +36,7 @@ public final class CredentialChange {
     }
 
     private static BooleanSupplier triesPresentSecret(LocalCluster cluster, String site) {
-        if (cluster.isOnCassandra()) {
-            RingConfig ring = cluster.storage(site).ring("hot");
-            return () -> admits(site, ring);
-        }
-        OwnStoreConfig store = cluster.store(site);
+        StoreConfig store = cluster.store(site);
         return () -> {
             try (StoreAdmin admin = new StoreAdmin(store, site, Duration.ofSeconds(10))) {
                 return admin.cluster().equals(cluster.file().cluster());
@@ -52,14 +44,5 @@ public final class CredentialChange {
                 return false;
             }
         };
-    }
-
-    private static boolean admits(String site, RingConfig ring) {
-        try {
-            DriverSettings.builder(site, ring, DriverNetwork.OWN).build().close();
-            return true;
-        } catch (AllNodesFailedException refused) {
-            return false;
-        }
     }
 }

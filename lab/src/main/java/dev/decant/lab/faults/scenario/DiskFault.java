@@ -18,29 +18,23 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing that goes wrong with one node's disk, and what an operator then does, if anything. */
 final class DiskFault {
-    /** The first six change a random byte of a random file of that kind, on Cassandra or on Decant's own store. */
+    /** The first six change a random byte of a random file of that kind. */
     enum Kind {
-        DATA("data/decant[^/]*/[^/]*/[^/]*Data.db", "replicas/[^/]*/[^/]*\\.sst"),
-        OTHER_COMPONENT("data/decant[^/]*/[^/]*/[^/]*(?<!Data.db)", "replicas/[^/]*/MANIFEST.*"),
-        SYSTEM_TABLE("data/system[^/]*/[^/]*/[^/]*", "replicas/[^/]*/(CURRENT|IDENTITY|OPTIONS.*)"),
-        COMMIT_LOG("commitlog/[^/]*", "replicas/[^/]*/[^/]*\\.log"),
-        HINTS("hints/.*", "replicas/[^/]*/[^/]*\\.log"),
-        /** Of Decant's own. */
-        OTHER_FILE(
-                "(?!data/|commitlog/|hints/|unreadable/|checksums/).*|checksums/decant.*Checksums.db",
-                "(?!replicas/).*|replicas/[^/]*/[a-z]+"),
-        FULL(null, null),
-        OLD(null, null),
-        EMPTY(null, null),
-        FOREIGN(null, null);
+        DATA("replicas/[^/]*/[^/]*\\.sst"),
+        OTHER_COMPONENT("replicas/[^/]*/MANIFEST.*"),
+        SYSTEM_TABLE("replicas/[^/]*/(CURRENT|IDENTITY|OPTIONS.*)"),
+        COMMIT_LOG("replicas/[^/]*/[^/]*\\.log"),
+        HINTS("replicas/[^/]*/[^/]*\\.log"),
+        OTHER_FILE("(?!replicas/).*|replicas/[^/]*/[a-z]+"),
+        FULL(null),
+        OLD(null),
+        EMPTY(null),
+        FOREIGN(null);
 
         private final @Nullable String files;
 
-        private final @Nullable String ownFiles;
-
-        Kind(@Nullable String files, @Nullable String ownFiles) {
+        Kind(@Nullable String files) {
             this.files = files;
-            this.ownFiles = ownFiles;
         }
     }
 
@@ -122,7 +116,7 @@ final class DiskFault {
     /** Always before any kill, so that the files' times give nothing away. */
     private String damageAByte() {
         for (int tries = 0; tries < TRIES; tries++) {
-            List<Path> files = disk.files(requireNonNull(cluster.isOnCassandra() ? kind.files : kind.ownFiles));
+            List<Path> files = disk.files(requireNonNull(kind.files));
             if (files.isEmpty()) {
                 // Any node has these.
                 kind = Kind.SYSTEM_TABLE;
@@ -180,9 +174,7 @@ final class DiskFault {
         } else if (kind == Kind.FOREIGN) {
             ProcessLogs logs = new ProcessLogs(cluster, List.of(node));
             cluster.start(node.name());
-            run.await(
-                    node.name() + " to refuse its neighbour's disk",
-                    () -> logs.contain(cluster.isOnCassandra() ? "is the disk of" : "belongs to"));
+            run.await(node.name() + " to refuse its neighbour's disk", () -> logs.contain("belongs to"));
             run.faultCluster().kill(node);
             disk.empty();
         }

@@ -1,26 +1,15 @@
 package dev.decant.lab.faults.scenario;
 
-import com.datastax.oss.driver.api.core.data.ByteUtils;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
-import dev.decant.lab.faults.DataFolderFaults;
-import dev.decant.lab.faults.DirectCql;
 import dev.decant.lab.faults.DirectStore;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.load.Move;
-import dev.decant.lab.load.RetryingCalls;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Step;
-import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -28,14 +17,10 @@ import java.util.Map;
  * A promotion that reached one replica and failed, and comes out during a later move. It does so for two tables at
  * once: under a cancel that is still on its way, and under a further move, after its target has been purged.
  *
- * <p>A write through Cassandra would go to every replica or leave a hint. So the facts are written to a scratch table,
- * and its files are moved into the catalog of one dead node. On Decant's own store, a write is lost on its
+ * <p>A write is lost on its
  * way to two replicas, and the third dies before any other has followed it.
  */
 public final class GhostPromotion {
-
-    private static final String CATALOG = "decant_catalog";
-    private static final String SCRATCH = "ghost";
 
     private GhostPromotion() {}
 
@@ -51,13 +36,8 @@ public final class GhostPromotion {
         ClusterProcess withGhost = nodes.get(2);
         MetadataRow ghost = promotionOf(run, nodes.get(0), first);
         Map<Move, MetadataRow> ghosts = Map.of(first, ghost, second, promotionOf(run, nodes.get(0), second));
-        if (run.cluster().isOnCassandra()) {
-            try (DirectCql cql = new DirectCql(run.faultCluster(), nodes.get(0))) {
-                plant(run, cql, withGhost, ghosts);
-            }
-        } else {
-            plant(run, withGhost, nodes.subList(0, 2), ghosts);
-        }
+
+        plant(run, withGhost, nodes.subList(0, 2), ghosts);
         run.note("two promotions lie on " + withGhost.name() + " alone");
 
         late.await(late.cancel(second), "purged");
@@ -109,80 +89,13 @@ public final class GhostPromotion {
         run.cluster().heal();
     }
 
-    private static void plant(ScenarioRun run, DirectCql cql, ClusterProcess node, Map<Move, MetadataRow> ghosts) {
-        cql.define("CREATE KEYSPACE %s WITH replication = {'class': 'NetworkTopologyStrategy', '%s': 3}"
-                .formatted(SCRATCH, node.site()));
-        cql.define("CREATE TABLE " + SCRATCH
-                + ".lines (shelf text, sheet text, key ascii, value blob, PRIMARY KEY (shelf, sheet, key))"
-                + " WITH memtable_flush_period_in_ms = 500");
-        List<String> updates = new ArrayList<>();
-        ghosts.forEach(
-                (move, line) -> updates.add("UPDATE %s.lines USING TIMESTAMP %d SET value = %s WHERE %s AND key = '%s';"
-                        .formatted(
-                                SCRATCH,
-                                line.stamp(),
-                                ByteUtils.toHexString(line.value()),
-                                partition(move),
-                                line.key())));
-        run.await("the promotions to be in a file", () -> {
-            cql.run("BEGIN UNLOGGED BATCH " + String.join(" ", updates) + " APPLY BATCH");
-            RetryingCalls.sleep(Duration.ofSeconds(2));
-            return files(node, SCRATCH).stream()
-                    .anyMatch(file -> file.toString().endsWith("TOC.txt"));
-        });
-        run.faultCluster().kill(node);
-        Path catalog = tableFolder(node, CATALOG);
-        for (Path file : files(node, SCRATCH)) {
-            copy(file, catalog.resolve(file.getFileName()));
-        }
-    }
-
     private static boolean isIn(ScenarioRun run, ClusterProcess node, Move move, MetadataRow ghost) {
         return lines(run, node, move).stream().anyMatch(line -> line.key().equals(ghost.key()));
     }
 
     private static List<MetadataRow> lines(ScenarioRun run, ClusterProcess node, Move move) {
-        if (run.cluster().isOnCassandra()) {
-            try (DirectCql cql = new DirectCql(run.faultCluster(), node)) {
-                return lines(cql, move);
-            }
-        }
         try (DirectStore store = new DirectStore(run.cluster(), node.site())) {
             return store.read(Catalog.partitionOf(move.table()));
-        }
-    }
-
-    private static List<MetadataRow> lines(DirectCql cql, Move move) {
-        return cql
-                .run("SELECT key, writetime(value), value FROM " + CATALOG + ".lines WHERE " + partition(move))
-                .stream()
-                .map(row -> new MetadataRow(row.getString(0), row.getLong(1), ByteUtils.getArray(row.getByteBuffer(2))))
-                .toList();
-    }
-
-    private static String partition(Move move) {
-        MetadataPartition partition = Catalog.partitionOf(move.table());
-        return "shelf = '%s' AND sheet = '%s'".formatted(partition.group(), partition.name());
-    }
-
-    private static Path tableFolder(ClusterProcess node, String keyspace) {
-        return DataFolderFaults.list(Path.of(node.dataDir(), "data", keyspace)).stream()
-                .filter(folder -> folder.getFileName().toString().startsWith("lines-"))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static List<Path> files(ClusterProcess node, String keyspace) {
-        return DataFolderFaults.list(tableFolder(node, keyspace)).stream()
-                .filter(file -> Files.isRegularFile(file) && !file.toString().endsWith(".log"))
-                .toList();
-    }
-
-    private static void copy(Path from, Path to) {
-        try {
-            Files.copy(from, to);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

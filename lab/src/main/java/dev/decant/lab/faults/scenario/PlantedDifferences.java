@@ -2,8 +2,6 @@ package dev.decant.lab.faults.scenario;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
-import dev.decant.lab.faults.DataFolderFaults;
-import dev.decant.lab.faults.DirectCql;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.history.Table;
@@ -17,12 +15,9 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * Rows that only the first site has, on nodes that keep no hints. Before any mover can look, every node of the placements is
- * restarted in turn, and one loses its change log. The rows must be found all the same, and only the lost log may cost
- * a full repair.
- *
- * <p>Decant's own nodes need no mover for that, so there the cut lasts through the restarts, and what it holds is lost. Their
- * log cannot be lost apart from their rows, so the one node reboots, which gives it a new log.
+ * Rows that only the first site has. With the movers paused and the cut still in place, every node of the placements is
+ * restarted in turn, one reboots, which gives it a new log, and what the cut holds is lost. The rows must be found all the
+ * same, and no restart may cost a full comparison.
  */
 public final class PlantedDifferences {
     private static final int DOCUMENTS = 500;
@@ -46,13 +41,11 @@ public final class PlantedDifferences {
             restartInTurn(run, forgetful);
             tables.forEach(table -> expectMissing(run, table));
 
-            if (!run.cluster().isOnCassandra()) {
-                run.faultCluster().kill(forgetful);
-                run.cluster().loseMemory(forgetful.name());
-                run.cluster().loseWhatIsHeld();
-                run.cluster().heal();
-                run.faultCluster().revive(List.of(forgetful));
-            }
+            run.faultCluster().kill(forgetful);
+            run.cluster().loseMemory(forgetful.name());
+            run.cluster().loseWhatIsHeld();
+            run.cluster().heal();
+            run.faultCluster().revive(List.of(forgetful));
             Instant resumed = Instant.now();
             movers.forEach(mover -> run.cluster().resume(mover.name()));
             for (String placement : PLACEMENTS) {
@@ -65,9 +58,8 @@ public final class PlantedDifferences {
             run.note("%d s after the movers woke, the rows were read back: %s"
                     .formatted(Duration.between(resumed, Instant.now()).toSeconds(), run.expectKept(planted)));
         }
-        boolean onCassandra = run.cluster().isOnCassandra();
-        List<String> gaps = logs.events(onCassandra ? "log-gap-found" : "replica-joined");
-        String itsOwn = onCassandra ? " on " + forgetful.address() + ":" : " on " + forgetful.name();
+        List<String> gaps = logs.events("replica-joined");
+        String itsOwn = " on " + forgetful.name();
         run.expect(!gaps.isEmpty(), "the lost change log was not noticed");
         run.expect(gaps.stream().allMatch(gap -> gap.contains(itsOwn)), "a restart cost a full repair: " + gaps);
         List<String> compared = logs.events("shard-compared");
@@ -77,19 +69,7 @@ public final class PlantedDifferences {
 
     private static void plant(ScenarioRun run, Load planted) {
         run.cluster().cut(run.sites().get(0));
-        if (!run.cluster().isOnCassandra()) {
-            planted.preloadPart(planted.clients().subList(0, 1), batch -> true);
-            return;
-        }
-        for (String ring : PLACEMENTS) {
-            try (DirectCql cql = new DirectCql(
-                    run.faultCluster(),
-                    run.faultCluster().nodes(run.sites().get(0), ring).get(0))) {
-                run.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
-            }
-        }
         planted.preloadPart(planted.clients().subList(0, 1), batch -> true);
-        run.cluster().heal();
     }
 
     /** The first site's nodes are killed, and the others are asked to stop. */
@@ -102,9 +82,6 @@ public final class PlantedDifferences {
                 run.faultCluster().kill(node);
             } else {
                 run.cluster().terminate(node.name());
-            }
-            if (node.name().equals(forgetful.name())) {
-                DataFolderFaults.delete(new DataFolderFaults(node).path().resolve("changes"));
             }
             run.faultCluster().revive(List.of(node));
         }

@@ -2,8 +2,6 @@ package dev.decant.lab.faults.scenario;
 
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
-import dev.decant.lab.faults.DataFolderFaults;
-import dev.decant.lab.faults.DirectCql;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioLength;
 import dev.decant.lab.faults.ScenarioRun;
@@ -52,15 +50,6 @@ public final class StrandedWrites {
             script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
         }
         script.onTwoTables("late", script::lagDuringTheHandshake);
-        if (!run.cluster().isOnCassandra()) {
-            return;
-        }
-        for (ClusterProcess node : run.faultCluster().nodes(run.sites().get(0), "hot")) {
-            run.expect(
-                    DataFolderFaults.list(new DataFolderFaults(node).path().resolve("hints"))
-                            .isEmpty(),
-                    node.name() + " kept hints");
-        }
     }
 
     private void onTwoTables(String name, Consumer<List<WatchedMove>> script) {
@@ -78,7 +67,7 @@ public final class StrandedWrites {
     private void lagBeforeTheMove(List<WatchedMove> moves, boolean pauseAServer) {
         String first = run.sites().get(0);
         moves.forEach(move -> move.startTrafficIn(run.sites()));
-        lag(first, List.of("hot"), hints ? LAG : FOR_LONG);
+        lag(List.of("hot"), hints ? LAG : FOR_LONG);
         write(moves, first);
         moves.forEach(move -> move.start(first, false));
         watch(moves, Duration.ofSeconds(6));
@@ -129,7 +118,7 @@ public final class StrandedWrites {
                 () -> moves.stream().map(WatchedMove::status).toList());
         moves.forEach(
                 move -> run.await("a move to be mirroring", () -> move.status().reached("mirroring")));
-        lag(last, List.of("hot", "cold"), FOR_LONG);
+        lag(List.of("hot", "cold"), FOR_LONG);
         moves.forEach(move -> move.startTrafficIn(List.of(last)));
         write(moves, last);
         run.expect(
@@ -159,22 +148,14 @@ public final class StrandedWrites {
     /** Decant's own nodes keep no hints to do without. So that the writes do not come by themselves, their bytes are lost. */
     private void write(List<WatchedMove> moves, String site) {
         moves.forEach(move -> move.writeIn(site));
-        if (!hints && !run.cluster().isOnCassandra()) {
+        if (!hints) {
             RetryingCalls.sleep(SENT_WITHIN);
             run.cluster().loseWhatIsHeld();
         }
     }
 
-    /** What the link holds arrives in the end. Only what a node does not even send depends on its hints. */
-    private void lag(String writingSite, List<String> rings, Duration lag) {
+    private void lag(List<String> rings, Duration lag) {
         rings.forEach(ring -> run.cluster().lag(ring, lag));
-        for (String ring : hints || !run.cluster().isOnCassandra() ? List.<String>of() : rings) {
-            try (DirectCql cql = new DirectCql(
-                    run.faultCluster(),
-                    run.faultCluster().nodes(writingSite, ring).get(0))) {
-                run.await("ring " + ring + " to take the other sites for down", cql::seesOtherSitesDown);
-            }
-        }
     }
 
     /** Until all the moves have been consistent, or for so long. */

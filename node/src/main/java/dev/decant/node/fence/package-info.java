@@ -1,2 +1,0 @@
-/** Keeps a node apart from the sites that are retired. */
-package dev.decant.node.fence;

@@ -1,8 +1,0 @@
-package dev.decant.node.integrity;
-
-import java.io.IOException;
-
-@FunctionalInterface
-interface DiskAction {
-    void run() throws IOException;
-}

@@ -1,2 +1,0 @@
-/** Runs one Cassandra node and keeps it honest after a restart. */
-package dev.decant.node;
