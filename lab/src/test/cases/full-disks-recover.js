@@ -3,16 +3,12 @@
 // needs: mount
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
-const {fs, execFileSync, spawnSync, of, east, sleep, decant, must, range, alive, say, noise, call, until, table, kill, start, listens, promise, probe} = require('./lib');
-const {within, missing} = require('./lib-returning-node'), {stop} = require('./lib-own-files');
+const {fs, spawnSync, of, east, sleep, decant, must, range, alive, say, noise, call, until, table, kill, listens, promise, probe} = require('./lib');
+const {within, missing} = require('./lib-returning-node'), {shrink, setAside} = require('./lib-own-files');
 
 probe('full-disks-recover', async () => {
   const nodes = of('storage'), acknowledged = [];
-  for (const node of nodes) {
-    await stop(node);
-    execFileSync('sh', ['-c', 'mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size=200m case "$0" && cp -a "$0.old/." "$0" && rm -r "$0.old"', node.dataDir]);
-    await start(node);
-  }
+  for (const node of nodes) await shrink(node, 200);
   await until(120, 'the server did not return', async () => (await call(east, 'GET', '/v1/tables')).status === 200);
   const path = await table('kept', 'hot', 16);
   let sent = 0, refused = 0, isOver = false;
@@ -38,7 +34,7 @@ probe('full-disks-recover', async () => {
   promise(nodes.every(alive), 'a node has ended');
   promise(await within(120, async () => (await Promise.all(nodes.map(listens))).every(Boolean)), 'a node did not recover');
   promise(await within(120, async () => (await call(east, 'PUT', `${path}/docs/again`, {v: 1})).status === 200), 'writes are still refused');
-  promise(!nodes.some(node => fs.existsSync(`${node.dataDir}/aside`)), 'a full disk was taken for a damaged one');
+  promise(!nodes.some(setAside), 'a full disk was taken for a damaged one');
   for (let first = 0; first < acknowledged.length; first += 200) {
     const lost = await missing(path, acknowledged.slice(first, first + 200), 90);
     must(lost !== undefined, 'reads fail');

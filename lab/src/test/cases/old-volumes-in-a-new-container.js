@@ -1,5 +1,5 @@
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
-// A node's data and its run.dir are both put back in a new container, and no peer that runs has seen a later disk. Only the lack of the machine's memory tells that from a plain restart.
+// A node's data is put back in a new container, and no peer that runs has seen a later disk. Only the lack of the machine's memory tells that from a plain restart.
 'use strict';
 const {probe} = require('./lib'), {mountOldVolumes} = require('./lib-old-volumes');
 

@@ -1,7 +1,7 @@
-# Shows that `power-loss` can fail: with the commit log's sync turned off, it must find acknowledged writes gone.
+# Shows that `power-loss` can fail: if the write-ahead logs are synced only now and then, it must find acknowledged writes gone.
 # A loss of power may come just after some other sync, so it has six tries.
-# needs: loop perl
-said=$(CONTROL=periodic ROUNDS=3 "$(dirname "$0")/run" power-loss 2>&1)
+# needs: loop perl gcc
+said=$(CONTROL=1 ROUNDS=3 "$(dirname "$0")/run" power-loss 2>&1)
 status=$?
 sed 's/^/  /' <<<"$said"
 logs=$(sed -n 's/^the logs are in //p' <<<"$said")

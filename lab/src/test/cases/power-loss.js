@@ -1,21 +1,34 @@
-// Promise: "The power is lost: survived, on any number of nodes at once", and a whole site comes back by itself. A cut-off site may wait for a far witness first.
+// Promise: "The power is lost: survived, on any number of nodes at once", and a whole site comes back by itself. A cut-off site may wait until it hears another.
 // Real losses of power on one machine (lib-power.js: whatever the device was not told to flush is gone), amid writes and moves with retain 0:
 // of both sites; then of a cut-off site in which only two replicas hold the writes. ROUNDS=n repeats both, FS=xfs. Needs root.
-// CONTROL=periodic turns the commit log's sync off, and must FAIL: that is the case power-loss-control.
+// CONTROL=1 syncs the write-ahead logs only every 10 s, and must FAIL: that is the case power-loss-control.
 // needs: loop perl
 // cluster: --sites 2 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal --delay 10ms
 'use strict';
-const {fs, dir, cluster, of, east, west, sleep, decant, must, range, say, noise, call, until, table, nameOf, batch, write, promise, probe} = require('./lib');
-const {ext4, xfs, nodesOf, log, signal, launch, allListen, install, cutPower} = require('./lib-power');
+const {cluster, of, east, west, sleep, decant, must, range, say, noise, call, until, table, nameOf, batch, write, promise, probe} = require('./lib');
+const {ext4, xfs, nodesOf, signal, launch, allListen, install, cutPower} = require('./lib-power'), {shim} = require('./lib-returning-node'), {setAside} = require('./lib-own-files');
+
+const PERIODIC_SYNC = `
+  #include <stdio.h>
+  #include <string.h>
+  #include <time.h>
+  #include <unistd.h>
+  #include <sys/syscall.h>
+  int fdatasync(int fd) {
+    static time_t synced[65536];
+    char link[32], path[1024] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/replicas/") && strstr(path, ".log") && time(0) < synced[fd & 65535] + 10) return 0;
+    synced[fd & 65535] = time(0);
+    return syscall(SYS_fdatasync, fd);
+  }`;
 
 probe('power-loss', async () => {
   const sites = cluster().sites, servers = [east, west];
-  await install(nodesOf(sites), process.env.FS === 'xfs' ? xfs : ext4, () => process.env.CONTROL === 'periodic' && nodesOf(sites).forEach(p => {
-    const yaml = `${dir}/conf/${p.name}/cassandra.yaml`;
-    fs.writeFileSync(yaml, fs.readFileSync(yaml, 'utf8').replace('commitlog_sync: batch', 'commitlog_sync: periodic\ncommitlog_sync_period: 10s'));
-  }));
+  if (process.env.CONTROL) process.env.LD_PRELOAD = shim('periodic', PERIODIC_SYNC);
+  await install(nodesOf(sites), process.env.FS === 'xfs' ? xfs : ext4);
   say('the nodes run on disks that can lose their power');
-  // Every key is written once, so no later write can hide a lost one. The first two tables move by file, the others through the commit log.
+  // Every key is written once, so no later write can hide a lost one. The first two tables move by file, the others through the write-ahead log.
   const tables = await Promise.all(range(5).map(i => table(`t${i}`, 'hot', 2))), acked = [];
   for (const path of tables.slice(0, 2)) {
     const docs = new Map(range(200).map(i => [`big${i}`, {x: noise(12000)}]));
@@ -51,7 +64,7 @@ probe('power-loss', async () => {
     await meanwhile();
     const off = cutPower(dark);
     busy = false;
-    const processes = await off, nodes = nodesOf(dark), skip = nodes.map(p => log(p).length);
+    const processes = await off, nodes = nodesOf(dark);
     await Promise.all(work);
     must(acked.length > before + 20, 'hardly any write was acknowledged');
     await launch(processes);
@@ -59,9 +72,9 @@ probe('power-loss', async () => {
       await sleep(35); // By then the cut has dropped what it held, so the last writes are on the dark site's disks alone.
       decant('cluster', 'heal');
     }
-    const back = await allListen(nodes, 300), disks = nodes.map((p, i) => /The disk is (\w+)/.exec(log(p).slice(skip[i]))?.[1]);
-    say(`${what}: ${acked.length - before} writes, ${moves} moves so far; the disks were ${disks}`);
-    promise(back, `${what}: not every node came back within 5 minutes; the disks were ${disks}`);
+    const back = await allListen(nodes, 300);
+    say(`${what}: ${acked.length - before} writes, ${moves} moves so far`);
+    promise(back, `${what}: not every node came back within 5 minutes`);
     for (const server of servers) {
       const own = acked.filter(w => w.site === server.site), lost = await missing(server, own);
       promise(!lost.length, `${what}: ${lost.length} of ${own.length} writes that ${server.site} acknowledged are gone there, such as ${nameOf(lost[0]?.path ?? '')}/${lost[0]?.key}`);
@@ -84,5 +97,6 @@ probe('power-loss', async () => {
   }
   promise(!lost.length, `${lost.length} acknowledged writes are not in both sites 4 minutes after healing`);
   promise(!unfinished.length, `moves are unfinished 4 minutes after healing: ${unfinished.map(t => `${t.json.move?.state} ${t.json.move?.waitingFor}`)}`);
+  promise(!nodesOf(sites).some(setAside), 'a loss of power was taken for damage');
   say(`all ${acked.length} acknowledged writes are in both sites, after ${moves} moves`);
 });

@@ -1,5 +1,5 @@
 // Promise: overload kills nothing, and a slow disk "pushes back".
-// A client's request ends once two other replicas have answered, while its coordinator still holds the write for its own.
+// A client's request ends once two other replicas have answered, while the third still holds the write for its disk.
 // Unless those are bounded in bytes, a disk that stops for some seconds (fsfreeze beneath its loop device; needs root) fills the heap. CONTROL=1 leaves the disk alone.
 // The node must also serve again within 180 s of the thaw, and nobody starts it.
 // needs: loop fsfreeze

@@ -1,8 +1,5 @@
-// Promise: with one storage node of three stopped no request fails, and moves pass it over.
-// Here only the node's disk stops answering (fsfreeze beneath its loop device; needs root). Without a watchdog the node goes on answering reads with old rows, so coordinators
-// keep choosing it, and then wait in vain for it to take the read repair. Its bulk calls say "working" for 10 minutes each. It is listed as up.
-// The node must serve again within 180 s of the thaw. It may end by its own choice, and is then started, but not with OutOfMemoryError.
-// CONTROL=1 pauses the whole process instead, and is ok.
+// Promise: with one storage node of three stopped no request fails, and moves pass it over. Here only the node's disk stops answering (fsfreeze beneath its loop device; needs root),
+// while the node can still answer reads with old rows. It must serve again within 180 s of the thaw, and nobody starts it. CONTROL=1 pauses the whole process instead, and is ok.
 // needs: loop fsfreeze
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
@@ -35,7 +32,7 @@ probe('stalled-disk', async () => {
     say(JSON.stringify(seen), `the order got ${order.status}`);
   } finally { thaw(); }
   busy = false;
-  const isMoved = ['promoted', 'expired', 'dropped', 'purged'].includes(move?.state), isBack = await servesAgain(node, path, {mayBeStarted: true});
+  const isMoved = ['promoted', 'expired', 'dropped', 'purged'].includes(move?.state), isBack = await servesAgain(node, path);
   say(isBack ? 'the node serves again' : 'the node does not serve');
   promise(!failures && isMoved, `from 20 to 90 s after one disk of three stopped, these failed: ${failures || 'none'}. A move of 20 rows is ${move?.state}, and the node is listed as ${state}`);
   promise(!ranOutOfMemory(node), 'the node ran out of memory');

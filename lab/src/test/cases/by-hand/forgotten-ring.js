@@ -1,5 +1,5 @@
 // Promise R1. A node returns on an empty disk while two nodes of the other site are down, and have been since before all others started.
-// Gossip does not tell of them, and it must not take that site's other nodes for the replicas.
+// A repair must not pass for done until that site's quorums have the rows.
 // cluster: --sites 2 --nodes 4 --shared-ring --servers 1 --movers 1 --node-heap 384 --frugal --delay 20ms
 'use strict';
 const {fs, of, east, west, sleep, decant, range, say, call, until, table, write, kill, listens, must, promise, probe} = require('../lib');

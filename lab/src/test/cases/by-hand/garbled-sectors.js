@@ -1,11 +1,11 @@
 // Promise: no torn sector loses a write or changes an answer. The nodes end amid writes and moves, and a sector of each of their own files is left as zeros or noise,
-// on every node. On one node so is a sector of each SSTable, or of the commit log. There is one site, and a node missed the last writes. ROUNDS=n.
+// on every node. On one node so is a sector of each file of rows, write-ahead log, MANIFEST or CURRENT. There is one site, and a node missed the last writes. ROUNDS=n.
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
-const {fs, crypto, execFileSync, dir, of, sleep, range, say, must, probe} = require('../lib');
+const {fs, crypto, execFileSync, of, reboot, sleep, range, say, must, probe} = require('../lib');
 const {signal} = require('../lib-power');
 const {stop, startAll, traffic} = require('./lib-faulty-disks');
-const SECTOR = 512, OWN = [/^changes\//, /^(pulse|mileage|reach)$/, /^checksums\//, /^(inventory|hints\/.*)$/], ROWS = [/^data\/decant.*Data.db$/, /^commitlog\//];
+const SECTOR = 512, OWN = [/^note/, /^identity$/, /\/identity$/, /\/(OPTIONS.*|IDENTITY)$/], ROWS = [/\.sst$/, /\.log$/, /\/MANIFEST/, /\/CURRENT$/];
 
 /** Only sectors that hold something. Gives the number of files. */
 function garble(node, names, fill) {
@@ -20,13 +20,12 @@ function garble(node, names, fill) {
 
 probe('garbled-sectors', async () => {
   const nodes = of('storage'), load = await traffic();
-  for (const round of range(+(process.env.ROUNDS ?? 12))) {
-    const kind = round % 6, names = [...OWN, ...ROWS][kind], fill = round % 12 < 6 ? crypto.randomBytes : Buffer.alloc;
+  for (const round of range(+(process.env.ROUNDS ?? 16))) {
+    const kind = round % 8, names = [...OWN, ...ROWS][kind], fill = round % 16 < 8 ? crypto.randomBytes : Buffer.alloc;
     await load.during(async () => { signal([nodes[0]], 'SIGSTOP'); await sleep(2); await stop(nodes, 'SIGKILL'); });
     const files = (kind < OWN.length ? nodes : [nodes[1]]).map(node => garble(node, names, fill));
     must(files.some(Boolean), `no file is named ${names}`);
-    // As after a reboot, when the files' times show nothing.
-    nodes.forEach(node => fs.rmSync(`${dir}/run/${node.name}`, {recursive: true}) ?? fs.mkdirSync(`${dir}/run/${node.name}`));
+    nodes.forEach(reboot);
     say(`${files} files of ${names}, and the disks were ${await startAll(nodes)}:`, await load.check());
   }
 });

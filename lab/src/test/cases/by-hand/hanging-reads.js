@@ -1,22 +1,23 @@
-// Promise: a node whose disk hangs costs no more than one that is paused. Here the disk syncs, but the reads of its SSTables' data are not answered.
+// Promise: a node whose disk hangs costs no more than one that is paused. Here the disk syncs, but the reads of its files of rows are not answered.
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
-const {fs, spawnSync, dir, of, east, sleep, must, range, say, noise, call, until, table, write, promise, probe} = require('../lib');
+const {fs, spawnSync, dir, of, east, sleep, range, say, noise, call, until, table, write, promise, probe} = require('../lib');
 const {servesAgain} = require('../lib-power');
+const {tableFiles, flush} = require('../lib-own-files');
 const {device} = require('./lib-device');
 const {stop, startAll} = require('./lib-faulty-disks');
 
 probe('hanging-reads', async () => {
   const [node] = of('storage'), path = await table('t', 'hot', 16), keys = range(200).map(i => `k${i}`), disks = [];
   await write(path, 'put', keys, () => ({x: noise(2000)}), 50);
+  await flush(node);
   await stop([node], 'SIGTERM');
-  for (const name of fs.readdirSync(`${node.dataDir}/data/decant_hot`, {recursive: true}).filter(it => it.endsWith('Data.db'))) {
-    const file = `${node.dataDir}/data/decant_hot/${name}`, copy = `${dir}/${disks.length}.img`;
+  for (const file of tableFiles(node, /\.sst$/)) {
+    const copy = `${dir}/${disks.length}.img`;
     fs.copyFileSync(file, copy);
     disks.push(await device(copy, file));
     process.on('exit', () => spawnSync('umount', ['-l', file]));
   }
-  must(disks.length, 'nothing was flushed');
   await startAll([node]);
   await sleep(5);
   let failed = 0, sent = 0, busy = true, state;

@@ -1,22 +1,22 @@
 // What the cases on faulty devices share. Not a case itself.
 'use strict';
-const {fs, execFileSync, spawnSync, dir, east, sleep, range, noise, call, until, table, batch, alive, promise} = require('../lib');
+const {execFileSync, spawnSync, dir, east, sleep, range, noise, call, until, table, batch, alive, reboot, promise} = require('../lib');
 const {ext4, xfs, log, signal, launch, allListen} = require('../lib-power');
 const {device} = require('./lib-device');
 const sh = (script, ...args) => execFileSync('sh', ['-ec', script, 'sh', ...args], {stdio: ['ignore', 'pipe', 'pipe']});
 const unmount = at => until(60, `${at} stays mounted`, () => spawnSync('umount', [at]).status === 0);
 async function stop(nodes, how) { signal(nodes, how); await until(120, 'a node does not end', () => !nodes.some(alive)); }
 
-/** Moves a folder of a stopped node onto a device of its own, with ext4, or with XFS=1 with that. */
-async function diskFor(node, folder) {
-  const image = `${dir}/${node.name}.img`, at = `${dir}/data/zz-${node.name}`, mount = () => sh('mount -o "loop,$3" "$1" "$2"', at, folder, process.env.XFS ? 'nouuid' : 'noinit_itable');
+/** Moves the folder of a stopped node onto a device of its own, with ext4, or with XFS=1 with that. */
+async function diskFor(node) {
+  const folder = node.dataDir, image = `${dir}/${node.name}.img`, at = `${dir}/data/zz-${node.name}`, mount = () => sh('mount -o "loop,$3" "$1" "$2"', at, folder, process.env.XFS ? 'nouuid' : 'noinit_itable');
   (process.env.XFS ? xfs : ext4)(image);
   const disk = await device(image, at);
   sh('mv "$1" "$2"; mkdir "$1"', folder, `${image}.was`);
   mount();
   process.on('exit', () => spawnSync('umount', ['-l', folder, at]));
   sh('rm -rf "$1/lost+found"; cp -a "$2/." "$1"; sync -f "$1"', folder, `${image}.was`);
-  fs.rmSync(`${dir}/run/${node.name}/pulse`, {force: true});
+  reboot(node);
   return {...disk, async mountAgain() { await unmount(folder); disk.set('sound'); await sleep(0.5); mount(); }};
 }
 
@@ -24,12 +24,12 @@ async function diskFor(node, folder) {
 async function startAll(nodes) {
   const skip = nodes.map(p => log(p).length);
   await launch(nodes);
-  const back = await allListen(nodes, 240), disks = nodes.map((p, i) => /The disk is (\w+)/.exec(log(p).slice(skip[i]))?.[1] ?? 'intact');
+  const back = await allListen(nodes, 240), disks = nodes.map((p, i) => /replica-set-aside/.test(log(p).slice(skip[i])) ? 'damaged' : 'sound');
   promise(back, `not every node came back; the disks were ${disks}`);
   return disks;
 }
 
-/** Writes each key once, and keeps the tables moving, so that loads, flushes and compactions are under way. */
+/** Writes each key once, and keeps the tables moving, so that fills, flushes and compactions are under way. */
 async function traffic() {
   await sleep(4); // The server connects again.
   const tables = await Promise.all(range(3).map(i => table(`t${i}`, 'hot', 2))), acked = [];

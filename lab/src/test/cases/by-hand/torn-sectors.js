@@ -2,14 +2,14 @@
 // and each sector that was not yet flushed is left old or new by chance. There is one site, so no other can make up for a loss. ROUNDS=n.
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
-const {fs, dir, of, sleep, range, say, probe} = require('../lib');
+const {of, reboot, sleep, range, say, probe} = require('../lib');
 const {signal} = require('../lib-power');
 const {stop, diskFor, startAll, traffic} = require('./lib-faulty-disks');
 
 probe('torn-sectors', async () => {
   const nodes = of('storage'), disks = [];
   await stop(nodes, 'SIGTERM');
-  for (const node of nodes) disks.push(await diskFor(node, node.dataDir));
+  for (const node of nodes) disks.push(await diskFor(node));
   await startAll(nodes);
   const load = await traffic();
   for (const round of range(+(process.env.ROUNDS ?? 6))) {
@@ -22,7 +22,7 @@ probe('torn-sectors', async () => {
     disks.forEach(disk => disk.set('dead'));
     await stop(nodes, 'SIGKILL');
     for (const disk of disks) await disk.mountAgain();
-    nodes.forEach(node => fs.rmSync(`${dir}/run/${node.name}/pulse`, {force: true}));
+    nodes.forEach(reboot);
     say(`${torn.map(sectors => sectors ?? 0)} sectors were at stake, and the disks were ${await startAll(nodes)}:`, await load.check());
   }
 });

@@ -3,8 +3,8 @@
 // needs: gcc
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
-const {of, sleep, until, kill, listens, probe} = require('../lib');
-const {files, startWithClock, forget} = require('../lib-returning-node'), {tableFiles, remove} = require('../lib-own-files');
+const {of, sleep, until, kill, listens, probe} = require('./lib');
+const {files, startWithClock, forget} = require('./lib-returning-node'), {tableFiles, remove} = require('./lib-own-files');
 
 probe('clock-set-back-hides-damage', async () => {
   const [first] = of('storage', undefined, 'hot');

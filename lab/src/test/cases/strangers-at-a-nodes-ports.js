@@ -2,8 +2,8 @@
 // The promise: a peer without credentials cannot harm a node, at either of its ports. It is played without TLS, which would stop such a peer sooner.
 'use strict';
 const net = require('node:net');
-const {of, east, sleep, range, alive, say, call, table, listens, promise, probe} = require('../lib');
-const {log, within} = require('../lib-returning-node');
+const {of, east, sleep, range, alive, say, call, table, listens, promise, probe} = require('./lib');
+const {log, within} = require('./lib-returning-node');
 
 const [node] = of('storage'), CALLS = 7000, HTTP = +new URL(node.url).port, HELLO = 1, REQUEST = 2, LARGE = 15 << 20;
 const crc32c = bytes => ~bytes.reduce((sum, byte) => range(8).reduce(c => c >>> 1 ^ (c & 1 ? 0x82f63b78 : 0), sum ^ byte), -1);

@@ -2,7 +2,7 @@
 // SECONDS_LATER=0 kills it before it can notice.
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
-const {sleep, kill, probe} = require('../lib'), {files, forget} = require('../lib-returning-node'), {remove} = require('../lib-own-files');
+const {sleep, kill, probe} = require('./lib'), {files, forget} = require('./lib-returning-node'), {remove} = require('./lib-own-files');
 
 probe('log-deleted-while-running', () => forget('though its write-ahead logs had been deleted before it was killed', async node => {
   remove(files(node.dataDir, /\.log$/));

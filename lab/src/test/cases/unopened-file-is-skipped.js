@@ -3,15 +3,14 @@
 // needs: strace
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
-const {fs, spawn, dir, of, sleep, decant, must, range, now, until, table, write, kill, listens, start, promise, probe} = require('../lib');
-const {within, missing} = require('../lib-returning-node'), {tableFiles, stop} = require('../lib-own-files');
+const {fs, spawn, dir, of, sleep, decant, must, range, until, table, write, kill, listens, promise, probe} = require('./lib');
+const {within, missing} = require('./lib-returning-node'), {tableFiles, stop, flush} = require('./lib-own-files');
 
 probe('unopened-file-is-skipped', async () => {
   const [first, second, stale] = of('storage'), path = await table('t', 'hot', 4), keys = range(100).map(i => `k${i}`);
   await kill(stale);
   await write(path, 'put', keys, () => ({v: 1}));
-  await stop(first);
-  await start(first); // which moves the log's rows into files
+  await flush(first);
   await stop(first);
   await kill(second);
   const paths = tableFiles(first, /\.sst$/).flatMap(file => ['-P', file]);
