@@ -1,9 +1,10 @@
 // cluster: --sites 3 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 // The promise: nothing that a retired site holds reaches the others.
 // A site is cut off and retired, and serves on. The cut heals while the one node that still has the fence is paused, and an emptied node starts.
-// That one has no marker, and took the retired site's schema and writes.
+// That one knows of no fence, and must not take the retired site's writes.
 'use strict';
-const {fs, dir, cluster, of, east, west, sleep, decant, must, range, now, say, call, until, table, batch, write, kill, listens, promise, probe} = require('./lib');
+const {cluster, of, east, west, sleep, decant, must, range, now, say, call, until, table, batch, write, kill, listens, starting, promise, probe} = require('./lib');
+const {retire, replace} = require('./lib-sites');
 
 probe('emptied-node-hears-a-retired-site', async () => {
   const lost = cluster().sites[2], [far] = of('server', lost), [emptied] = of('storage'), [knowing] = of('storage', west.site);
@@ -15,19 +16,16 @@ probe('emptied-node-hears-a-retired-site', async () => {
   };
   await write(path, 'put', ['kept'], () => ({v: 1}), 1, west);
   decant('cluster', 'cut', lost);
-  await until(90, 'the retirement was refused', async () => (await call(east, 'POST', '/v1/retirements', {sites: [lost]})).status === 202);
-  for (const server of [east, west]) await until(180, 'not retired', async () => (await call(server, 'GET', '/v1/sites')).json.sites?.some(it => it.state === 'retired'));
+  await retire(lost, [east, west]);
 
   // With no mover, nobody tells the retired site, nor fences again.
   for (const site of [east.site, west.site]) await kill(of('mover', site)[0]);
-  await kill(emptied);
-  fs.rmSync(emptied.dataDir, {recursive: true});
-  fs.rmSync(`${fs.readFileSync(`${dir}/conf/${emptied.name}/node.properties`, 'utf8').match(/^run\.dir=(.*)/m)[1]}/fenced`, {force: true});
+  await replace(emptied);
   process.kill(now(knowing).pid, 'SIGSTOP');
   try {
     await sleep(40); // Nobody sends any more, and the link drops the notices that it holds after 30 s.
     decant('cluster', 'heal');
-    decant('cluster', 'start', emptied.name);
+    decant(...starting(emptied));
     for (const i of range(50)) {
       if ((await call(far, 'PUT', `${path}/docs/late-${i}`, {v: 1})).status === 200) late.push(`late-${i}`);
       await sleep(1);

@@ -1,32 +1,28 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --node-heap 384 --frugal
 // The promise: nothing that a retired site holds reaches the others.
-// The only remaining machine of a ring without the catalog is put back to before the retirement, with its run.dir. So only the catalog knows of that.
+// The only remaining machine of a ring without the catalog is put back to before the retirement, with a reboot. So only the catalog knows of that.
 // The retired site is reachable again, and serves on. No mover runs, and the server is paused at first.
 'use strict';
-const {fs, execFileSync, dir, of, east, west, sleep, decant, must, call, until, table, write, kill, start, listens, promise, probe} = require('./lib');
-const {signal, within} = require('./lib-returning-node'), {memoryOf} = require('./lib-old-volumes');
+const {of, east, west, decant, must, call, until, table, write, kill, listens, starting, start, promise, probe} = require('./lib');
+const {signal, within} = require('./lib-returning-node');
+const {retire, keepDisk} = require('./lib-sites');
 
 probe('old-ring-hears-a-retired-site', async () => {
-  const [node] = of('storage', east.site, 'cold'), folders = [node.dataDir, `${dir}/run/${node.name}`], path = await table('t', 'cold');
+  const [node] = of('storage', east.site, 'cold'), path = await table('t', 'cold');
   await write(path, 'put', ['early'], () => ({v: 1}));
   decant('cluster', 'cut', west.site);
   await kill(node);
-  folders.forEach(folder => execFileSync('cp', ['-a', folder, `${folder}.old`]));
+  const putBack = keepDisk(node);
   await start(node);
-  await until(90, 'the retirement was refused', async () => (await call(east, 'POST', '/v1/retirements', {sites: [west.site]})).status === 202);
-  await until(180, 'not retired', async () => (await call(east, 'GET', '/v1/sites')).json.sites?.some(it => it.state === 'retired'));
+  await retire(west.site);
 
   for (const p of [of('mover')[0], node]) await kill(p);
   await write(path, 'put', ['late'], () => ({v: 1}), 1, west);
-  for (const folder of folders) {
-    fs.rmSync(folder, {recursive: true});
-    fs.renameSync(`${folder}.old`, folder);
-  }
-  fs.rmSync(memoryOf(node));
+  putBack();
   signal(east, 'SIGSTOP');
   try {
     decant('cluster', 'heal');
-    decant('cluster', 'start', node.name);
+    decant(...starting(node));
     await within(40, () => listens(node));
   } finally { signal(east, 'SIGCONT'); }
 

@@ -1,38 +1,36 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --catalog-ring --node-heap 384 --frugal
 // The promise: once a site is retired, nothing more arrives from it. Moves count on that.
 // An emptied node is pulling from the other site, whose node pauses in the middle of the stream. That site is retired, and the node wakes.
-// A stream has connections of its own, which the fence's filter does not see.
 'use strict';
-const {fs, dir, of, east, west, sleep, decant, must, range, say, noise, call, until, table, write, kill, listens, start, promise, probe} = require('./lib');
-const {signal, within, missing} = require('./lib-returning-node');
+const {fs, of, east, west, sleep, decant, must, range, say, noise, until, table, nameOf, write, kill, listens, starting, documents, promise, probe} = require('./lib');
+const {log, signal, within} = require('./lib-returning-node');
+const {retire, replace, filesOf} = require('./lib-sites');
 
 probe('pull-outlasts-a-retirement', async () => {
-  const [emptied] = of('storage', east.site, 'hot'), [source] = of('storage', west.site, 'hot'), path = await table('t'), keys = range(200).map(i => `k${i}`);
-  const folder = `${emptied.dataDir}/data/decant_hot`, yaml = `${dir}/conf/${source.name}/cassandra.yaml`;
-  const isStreaming = () => { try { return fs.readdirSync(folder, {recursive: true}).some(file => file.includes('txn_stream')); } catch { return false; } };
-  await Promise.all([emptied, source].map(kill));
-  fs.rmSync(emptied.dataDir, {recursive: true});
-  fs.writeFileSync(yaml, fs.readFileSync(yaml, 'utf8').replace(/^stream_throughput_outbound:.*/m, 'stream_throughput_outbound: 1MiB/s'));
-  await start(source);
+  const [emptied] = of('storage', east.site, 'hot'), [source] = of('storage', west.site, 'hot'), path = await table('t'), keys = range(1000).map(i => `k${i}`);
+  const megabytes = () => filesOf(emptied, /\.(log|sst)$/).reduce((sum, file) => sum + file.bytes / 1e6, 0);
+  await replace(emptied);
   await write(path, 'put', keys, () => ({x: noise(100000)}), 5, west);
-  // Only the stream may bring the documents.
-  await Promise.all([source, ...of('mover', west.site)].map(kill));
-  fs.readdirSync(`${source.dataDir}/hints`).forEach(file => fs.rmSync(`${source.dataDir}/hints/${file}`));
-  await start(source);
-  decant('cluster', 'start', emptied.name);
-  await until(240, 'no stream began', isStreaming);
+  await kill(of('mover', west.site)[0]);
+  decant('cluster', 'lag', 'hot', '2s'); // The pull then takes several slow rounds.
+  decant(...starting(emptied));
+  await until(240, 'no pull began', () => fs.existsSync(emptied.dataDir) && megabytes() > 0.5);
 
+  let before;
   signal(source, 'SIGSTOP');
   try {
-    await sleep(1);
-    must(isStreaming(), 'the stream ended too soon');
-    await until(90, 'the retirement was refused', async () => (await call(east, 'POST', '/v1/retirements', {sites: [west.site]})).status === 202);
-    await until(180, 'not retired', async () => (await call(east, 'GET', '/v1/sites')).json.sites?.some(it => it.state === 'retired'));
+    await sleep(5);
+    must(megabytes() < 70, 'the pull ended too soon');
+    await retire(west.site);
+    before = megabytes();
   } finally { signal(source, 'SIGCONT'); }
-  say(west.site, 'is retired, and its node wakes');
+  say(west.site, `is retired, and its node wakes. ${before.toFixed(1)} MB had arrived`);
 
   promise(await within(180, () => listens(emptied)), 'the node still waits for the retired site');
-  const lacking = await missing(path, keys.slice(0, 10), 120);
-  must(lacking !== undefined, 'reads fail');
-  promise(lacking === 10, `${10 - lacking} of 10 documents that only the retired site had have arrived after the retirement`);
+  await sleep(20);
+  promise(megabytes() < before + 0.09, `${(megabytes() - before).toFixed(1)} MB have arrived after the retirement`);
+  decant('repair', 'reopen', nameOf(path), '--yes');
+  let found;
+  await until(120, 'reads fail', () => documents(path).then(all => found = Object.keys(all), () => false));
+  promise(found.length * 0.1 <= before, `${found.length} documents of 0.1 MB that only the retired site had are here, but ${before.toFixed(1)} MB had arrived in time`);
 });

@@ -1,7 +1,9 @@
-// docs/runbook.md: after a ring has lost all its disks, `decant init` and a restore bring its tables back.
+// docs/runbook.md: after a ring has lost all its disks, its tables refuse clients, until `decant repair reopen` and a restore bring them back.
 // That holds for a placement that was added, and for a restore that was under way and had noted its parts.
 // cluster: --sites 1 --nodes 1 --servers 1 --movers 1 --node-heap 384 --frugal
-const {fs, execFileSync, dir, of, east, decant, must, say, call, until, create, kill, start, promise, probe} = require('./lib');
+const {fs, dir, of, east, decant, must, say, call, until, create, start, promise, probe} = require('./lib');
+const {within} = require('./lib-returning-node');
+const {replace} = require('./lib-sites');
 probe('ring-loses-all-disks', async () => {
   const folder = `${dir}/backup`, restore = () => decant('restore', folder, '--table', 'saved', '--as', 'restored');
   decant('placement', 'add', 'added', '--ring', 'cold');
@@ -12,11 +14,11 @@ probe('ring-loses-all-disks', async () => {
   // As if it had stopped after its last part.
   fs.writeFileSync(`${folder}/restores`, fs.readFileSync(`${folder}/restores`, 'utf8').replace(/[^\n]*\n$/, ''));
 
-  await kill(node);
-  fs.rmSync(`${dir}/data/${node.name}`, {recursive: true});
+  await replace(node);
   await start(node);
-  execFileSync('./decant', ['init', '--config', `${dir}/conf/${east.name}/config.json`]);
   const read = async path => (await call(east, 'GET', `${path}/docs/k`)).status;
+  promise(!await within(10, async () => await read(saved) < 500), 'a table whose disks are lost answers before an operator has said so');
+  for (const name of ['saved', 'restored', 'added']) decant('repair', 'reopen', name, '--yes');
   await until(60, 'the ring does not answer', async () => await read(saved) === 404);
 
   say(restore().trim());

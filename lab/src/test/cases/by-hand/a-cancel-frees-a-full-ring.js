@@ -1,16 +1,15 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --node-heap 384 --frugal
 // The promise: a cancel erases a half-filled copy without needing room for the table. Needs root, for a tmpfs.
-// Only east fills its mirror. West's source then reboots, so every replica of the mirror must be read, and west's destination is full.
+// Only east fills its mirror. West's source then reboots, and west's destination is full.
 'use strict';
-const {fs, execFileSync, dir, of, east, west, sleep, decant, range, say, noise, call, until, table, write, kill, start, promise, probe} = require('../lib');
-const {missing, within} = require('../lib-returning-node');
+const {fs, execFileSync, of, east, west, sleep, decant, range, say, noise, call, until, table, write, kill, reboot, start, promise, probe} = require('../lib');
+const {within, missing} = require('../lib-returning-node');
+const {shrinkDisk} = require('../lib-sites');
 
 probe('a-cancel-frees-a-full-ring', async () => {
   const [full] = of('storage', west.site, 'cold'), [source] = of('storage', west.site, 'hot'), [mover] = of('mover', west.site);
   const path = await table('t', 'hot', 4), keys = range(3000).map(i => `k${i}`);
-  await kill(full);
-  execFileSync('sh', ['-c', 'mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size=600m case "$0" && cp -a "$0.old/." "$0" && rm -r "$0.old"', full.dataDir]);
-  await start(full);
+  await shrinkDisk(full, '600m');
   await write(path, 'put', keys, () => ({x: noise(10000)}), 100);
   await sleep(10);
   await kill(mover);
@@ -24,7 +23,7 @@ probe('a-cancel-frees-a-full-ring', async () => {
   const free = () => { const it = fs.statfsSync(full.dataDir); return it.bavail * it.bsize; };
   execFileSync('fallocate', ['-l', `${free() - (110 << 20)}`, `${full.dataDir}/ballast`]);
   await kill(source);
-  fs.rmSync(`${dir}/run/${source.name}/pulse`); // as after a reboot
+  reboot(source);
   await start(source);
   await order(`${path}/moves/${id}/cancel`);
   const before = free();

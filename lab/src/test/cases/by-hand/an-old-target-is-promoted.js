@@ -3,11 +3,12 @@
 // West's target is stopped and copied during a held move, takes 50 documents with the source, and is put back with a reboot. The source is down at the promotion.
 // CONTROL=1 takes the copy after a kill.
 'use strict';
-const {fs, execFileSync, dir, of, east, west, sleep, must, range, alive, say, call, until, table, write, kill, start, promise, probe} = require('../lib');
-const {log, signal, missing, within} = require('../lib-returning-node');
+const {of, east, west, sleep, range, alive, say, call, until, table, write, kill, start, promise, probe} = require('../lib');
+const {signal, within, missing} = require('../lib-returning-node');
+const {keepDisk, startAll} = require('../lib-sites');
 
 probe('an-old-target-is-promoted', async () => {
-  const [source] = of('storage', west.site, 'hot'), [target] = of('storage', west.site, 'cold'), others = ['hot', 'cold'].map(ring => of('storage', east.site, ring)[0]), [mover] = of('mover', west.site);
+  const [source] = of('storage', west.site, 'hot'), [target] = of('storage', west.site, 'cold'), others = ['hot', 'cold'].map(ring => of('storage', east.site, ring)[0]);
   const path = await table('kept', 'hot', 2), keys = range(50).map(i => `k${i}`);
   const {id} = (await call(east, 'POST', `${path}/moves`, {placement: 'cold', hold: true})).json, look = async () => (await call(west, 'GET', `${path}/moves/${id}`)).json;
   await until(120, 'not consistent', async () => (await look()).state === 'consistent');
@@ -15,16 +16,12 @@ probe('an-old-target-is-promoted', async () => {
   signal(target, process.env.CONTROL ? 'SIGKILL' : 'SIGTERM');
   await until(120, 'it does not stop', () => !alive(target));
   await sleep(3);
-  execFileSync('cp', ['-a', target.dataDir, `${target.dataDir}.old`]);
+  const putBack = keepDisk(target);
   await start(target);
   await write(path, 'put', keys, () => ({v: 1}), 50, west);
   await Promise.all([source, target].map(kill));
-  fs.rmSync(target.dataDir, {recursive: true});
-  fs.renameSync(`${target.dataDir}.old`, target.dataDir);
-  for (const file of ['pulse', 'commitlog', 'inventory']) fs.rmSync(`${dir}/run/${target.name}/${file}`, {force: true}); // as a reboot does
-  const skip = log(target).length;
-  await Promise.all([...others, target].map(p => start(p)));
-  say(log(target).slice(skip).match(/The disk is.*/g)?.join('; '));
+  putBack();
+  await startAll([...others, target]);
   say('promote', (await call(west, 'POST', `${path}/moves/${id}/promote`)).status);
   const stale = await missing(path, keys, 60, west), move = await look();
   say('with the source down, west lacks', stale, move.state, move.waitingFor);

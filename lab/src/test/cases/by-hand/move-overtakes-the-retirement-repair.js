@@ -1,12 +1,12 @@
-// cluster: --sites 2 --nodes 3 --servers 1 --movers 1 --shared-ring --delay 10ms --node-heap 384 --frugal
+// cluster: --sites 2 --nodes 3 --servers 1 --movers 1 --shared-ring --catalog-ring --delay 10ms --node-heap 384 --frugal
 // As repair-after-retirement-skips-one-replica: the west's last writes reach one eastern node, and the west is lost and retired.
 // But some tables have a move waiting, which goes on at the retirement and is promoted before the retirement's repair comes to them.
 // That repair reads only the new copy. The control is in the same run: tables that do not move.
 // BARE=1 leaves out the tables that keep the repair busy, so it is quicker, and may miss the race of journal 1246.
 'use strict';
-const {of, cluster, east, west, table, create, write, batch, range, kill, start, call, until, decant, sleep, say, noise, promise, must, probe, nameOf} = require('../lib');
+const {cluster, of, east, west, sleep, decant, must, range, say, noise, call, until, create, table, nameOf, batch, write, kill, start, promise, probe} = require('../lib');
 probe('move-overtakes-the-retirement-repair', async () => {
-  const [, lost] = cluster().sites, nodes = of('storage'), away = nodes.slice(1), keys = range(100).map(i => `k${i}`);
+  const [, lost] = cluster().sites, nodes = of('storage', east.site, 'hot'), away = nodes.slice(1), keys = range(100).map(i => `k${i}`);
   const six = name => Promise.all(range(6).map(() => table(name, 'hot', 4)));
   const groups = {unmoved: await six('unmoved'), moved: await six('moved'), undone: await six('undone')}, paths = Object.values(groups).flat();
   // Other tables, which come first by name, and keep the repair busy for some seconds.

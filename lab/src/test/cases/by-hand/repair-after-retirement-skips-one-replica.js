@@ -1,11 +1,11 @@
-// cluster: --sites 2 --nodes 3 --servers 1 --movers 1 --shared-ring --delay 10ms --node-heap 384 --frugal
+// cluster: --sites 2 --nodes 3 --servers 1 --movers 1 --shared-ring --catalog-ring --delay 10ms --node-heap 384 --frugal
 // Two eastern nodes are down while the west acknowledges writes, which reach the third. The west is then lost, the two come back,
 // and the operator follows "A lost site": retire, and repair. The repair must spread what the remaining site has (R11, R1, note on X1).
 // CONTROL=1: only one eastern node is down. WAIT=N rests N seconds, not 5, before it reads.
 'use strict';
-const {of, cluster, east, west, table, write, batch, range, kill, start, call, until, decant, sleep, say, promise, must, probe, nameOf, dir, fs} = require('../lib');
+const {cluster, of, east, west, sleep, decant, must, range, say, call, until, table, batch, write, kill, start, promise, probe} = require('../lib');
 probe('repair-after-retirement-skips-one-replica', async () => {
-  const [, lost] = cluster().sites, nodes = of('storage');
+  const [, lost] = cluster().sites, nodes = of('storage', east.site, 'hot');
   const paths = await Promise.all(range(6).map(() => table('t', 'hot', 4)));
   const keys = range(100).map(i => `k${i}`), away = process.env.CONTROL ? nodes.slice(2) : nodes.slice(1);
   for (const path of paths) await write(path, 'put', keys, () => ({v: 'old'}));

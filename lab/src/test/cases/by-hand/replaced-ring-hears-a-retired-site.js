@@ -2,30 +2,25 @@
 // The promise: nothing that a retired site holds reaches the others.
 // The one machine of a ring without the catalog is replaced twice. At first it must catch up from the other site, and once that is retired it must not.
 'use strict';
-const {fs, dir, of, east, west, sleep, decant, must, say, call, until, table, write, kill, start, listens, promise, probe} = require('../lib');
+const {of, east, west, sleep, decant, must, say, call, until, table, write, kill, listens, starting, start, promise, probe} = require('../lib');
+const {retire, replace} = require('../lib-sites');
 
 probe('replaced-ring-hears-a-retired-site', async () => {
   const [node] = of('storage', east.site, 'cold'), [mover] = of('mover'), path = await table('t', 'cold');
   const read = key => call(east, 'GET', `${path}/docs/${key}`);
-  const replace = async () => {
-    await kill(node);
-    const run = fs.readFileSync(`${dir}/conf/${node.name}/node.properties`, 'utf8').match(/^run\.dir=(.*)/m)[1];
-    for (const folder of [node.dataDir, run]) fs.rmSync(folder, {recursive: true});
-  };
   await write(path, 'put', ['k'], () => ({v: 1}), 1, west);
-  await replace();
+  await replace(node);
   await start(node);
   await until(60, 'reads fail', async () => (await read('k')).status < 500);
   promise((await read('k')).status === 200, 'the node has not caught up');
   say('it has caught up from the other site');
 
   decant('cluster', 'cut', west.site);
-  await until(90, 'the retirement was refused', async () => (await call(east, 'POST', '/v1/retirements', {sites: [west.site]})).status === 202);
-  await until(180, 'not retired', async () => (await call(east, 'GET', '/v1/sites')).json.sites?.some(it => it.state === 'retired'));
+  await retire(west.site);
   await kill(mover);
-  await replace();
+  await replace(node);
   decant('cluster', 'heal');
-  decant('cluster', 'start', node.name);
+  decant(...starting(node));
   for (let waited = 0; waited < 60 && !await listens(node); waited++) await sleep(1);
   say('with no mover, the node is', await listens(node) ? 'open' : 'shut');
   decant('cluster', 'start', mover.name);

@@ -1,8 +1,8 @@
-// What otherwise only the simulator checks: Decant-Time, a setback of clocks while no mover runs, and the reads at QUORUM beside a dead site.
+// What otherwise only the simulator checks: Decant-Time, a setback of clocks while no mover runs, and replication beside a dead site.
 // cluster: --sites 3 --nodes 1 --servers 1 --movers 1 --shared-ring --catalog-ring --node-heap 384 --frugal
 'use strict';
-const {fs, dir, cluster, of, east, west, sleep, decant, must, range, say, call, until, table, batch, write, kill, start, promise, probe} = require('../lib');
-const {makeStock} = require('../lib-stock-ring');
+const {cluster, of, east, west, sleep, decant, must, range, say, call, until, table, batch, write, kill, starting, promise, probe} = require('../lib');
+const {startAll} = require('../lib-sites');
 
 const inRole = (...roles) => cluster().processes.filter(p => roles.includes(p.role));
 const eastUpTo = async headers => Date.parse((await call(west, 'GET', '/v1/sites', undefined, headers)).json.sites.find(it => it.name === east.site).replicatedUpTo ?? '1970');
@@ -24,7 +24,7 @@ probe('stand-ins-and-clocks', async () => {
   promise(age >= 0 && age < 90e3, `with the clocks set right, the time lies ${age} ms before the movers stopped`);
   say('the times hold');
 
-  await makeStock('hot');
+  inRole('mover').forEach(p => decant(...starting(p)));
   await until(120, 'the sites did not agree again', async () => await byMyClock() > stopped + 15e3);
   await Promise.all(cluster().processes.filter(p => p.site === cluster().sites[2] || p.role === 'mover').map(kill));
   decant('cluster', 'cut', east.site);
@@ -32,14 +32,13 @@ probe('stand-ins-and-clocks', async () => {
   const made = await call(east, 'POST', '/v1/tokens', {name: 'stranded', role: 'reader'});
   must(made.status === 201, `no token: ${made.text}`);
   await Promise.all(of('storage').map(kill));
-  of('storage').forEach(p => fs.readdirSync(`${dir}/data/${p.name}/hints`).forEach(file => fs.rmSync(`${dir}/data/${p.name}/hints/${file}`)));
   await sleep(35); // The proxy drops what it held.
-  decant('cluster', 'heal');
-  for (const p of of('storage')) await start(p);
-  await until(120, 'the site does not serve', async () => (await call(east, 'GET', `${path}/docs/k0`)).status === 200);
   const found = async () => (await batch(west, path, 'get', keys)).json.results.filter(it => it.status === 200).length;
   const listed = async () => (await call(west, 'GET', '/v1/tokens')).text.includes('stranded');
+  decant('cluster', 'heal');
   must(await found() === 0 && !await listed(), 'nothing was stranded');
+  await startAll(of('storage'));
+  await until(120, 'the site does not serve', async () => (await call(east, 'GET', `${path}/docs/k0`)).status === 200);
 
   [east, west].forEach(server => decant('cluster', 'start', of('mover', server.site)[0].name));
   for (const end = Date.now() + 150e3; Date.now() < end && !(await found() === keys.length && await listed());) await sleep(1);

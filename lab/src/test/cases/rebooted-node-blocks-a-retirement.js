@@ -2,8 +2,8 @@
 // The promise: a lost site is retired in seconds, and moves go on. A node that is its ring's only one in the remaining site reboots,
 // and waits for the lost site. The retirement must not wait for that node in turn.
 'use strict';
-const {cluster, of, east, west, decant, must, call, until, table, kill, listens, probe, promise} = require('../lib');
-const {log, within} = require('../lib-returning-node');
+const {cluster, of, east, west, decant, must, call, until, table, kill, listens, probe, promise} = require('./lib');
+const {log, within} = require('./lib-returning-node');
 
 probe('rebooted-node-blocks-a-retirement', async () => {
   const [node] = of('storage', east.site, 'cold'), path = await table('t');

@@ -1,15 +1,11 @@
-// docs/design.md: two sides that retire each other "become two clusters, which cannot harm each other"; README: "Stock Cassandra rings work too".
-// The fence is an empty keyspace that only Decant's own nodes heed, but a mover reports FENCED on any ring. So when the cut heals, stock nodes take all that the
-// other side sends, and each side's notice reaches the other. Every site then says that it is retired, for good. (A refusal of the retirement is ok. CONTROL=1 keeps Decant's nodes.)
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --catalog-ring --node-heap 384 --frugal
+// docs/design.md: two sides that retire each other "become two clusters, which cannot harm each other".
+// When the cut heals, neither may take the other's notice, or every site would say that it is retired, for good.
 'use strict';
-const {cluster, east, west, decant, must, sleep, say, call, until, table, probe, promise} = require('./lib');
+const {of, east, west, sleep, decant, must, say, call, until, table, promise, probe} = require('./lib');
 const {within} = require('./lib-returning-node');
-const {makeStock} = require('./lib-stock-ring');
 
-probe('stock-ring-has-no-fence', async () => {
-  process.env.STOCK_FLAG = '-Dcassandra.allow_alter_rf_during_range_movement=true';
-  if (!process.env.CONTROL) must((await makeStock(cluster().catalogRing, 'hot')).status === 0, 'the doctor fails the rings');
+probe('two-sides-retire-each-other', async () => {
   const path = await table('t'), sides = [[east, west], [west, east]];
   decant('cluster', 'cut', west.site);
   await sleep(40); // Until the link has dropped what it held.
@@ -17,7 +13,7 @@ probe('stock-ring-has-no-fence', async () => {
     await until(60, 'a write failed', async () => (await call(server, 'PUT', `${path}/docs/${server.site}`, {v: 1})).status === 200);
     let answer;
     await until(90, 'no answer to the retirement', async () => (answer = await call(server, 'POST', '/v1/retirements', {sites: [other.site]})).status < 500);
-    if (answer.status >= 400) return say('refused:', answer.text);
+    must(answer.status === 202, answer.text);
   }
   for (const [server, other] of sides) {
     await until(180, 'a site was not retired', async () => (await call(server, 'GET', '/v1/sites')).json.sites?.find(it => it.name === other.site).state === 'retired');
