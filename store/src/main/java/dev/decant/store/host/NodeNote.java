@@ -5,8 +5,13 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.Tag;
 import java.util.List;
 
-/** What a node keeps beside its replicas, so that after a restart they vote without waiting for the catalog. */
+/**
+ * What a node keeps beside its replicas, so that after a restart they vote without waiting for the catalog.
+ *
+ * @param isWhole whether the node has ever read the whole list of its groups
+ */
 record NodeNote(
         @Tag(1) String node,
         @Tag(2) Charter charter,
-        @Tag(3) List<Group> groups) {}
+        @Tag(3) List<Group> groups,
+        @Tag(4) boolean isWhole) {}

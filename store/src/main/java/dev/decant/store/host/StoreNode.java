@@ -42,6 +42,7 @@ public final class StoreNode implements Network.Service {
     private final Map<ReplicaId, HostedReplica> hosted = new TreeMap<>();
     private final PeriodicTask learning;
     private final PeriodicTask renewing;
+    private final long startedAt;
     private Optional<NodeNote> noted;
     private CompletableFuture<Void> noting = Async.done();
     private String unlearnt = "its first look at the catalog";
@@ -56,7 +57,8 @@ public final class StoreNode implements Network.Service {
         this.lease = new SiteLease(store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn));
         this.transfers = new Transfers(ports, limits, store.quorums());
         this.noted = ports.disks().note().map(bytes -> Tagged.decode(NodeNote.class, bytes));
-        this.lastHurried = ports.loop().nanos();
+        this.startedAt = ports.loop().nanos();
+        this.lastHurried = startedAt;
         this.learning = new PeriodicTask(
                 ports.loop(),
                 ports.events(),
@@ -122,9 +124,20 @@ public final class StoreNode implements Network.Service {
                 .map(NodeCalls.ReplicaReport::waitingFor)
                 .filter(it -> !it.isEmpty())
                 .findFirst()
-                .orElse(unlearnt);
+                .orElse(goesByItsNote() ? "" : unlearnt);
         Disks.Space space = ports.disks().space();
         return new NodeCalls.Report(self, waitingFor, reports, space.usedBytes(), space.freeBytes());
+    }
+
+    /** A catalog without a quorum may be waiting for the very neighbour that an operator starts once this node is ready. */
+    private boolean goesByItsNote() {
+        return isNoteWhole()
+                && ports.loop().nanos() - startedAt
+                        > store.limits().callTimeout().toNanos();
+    }
+
+    private boolean isNoteWhole() {
+        return noted.filter(NodeNote::isWhole).isPresent();
     }
 
     /** Those whose disks are open. */
@@ -169,7 +182,7 @@ public final class StoreNode implements Network.Service {
                 })
                 .thenCompose(kept -> directory.groupIdsOf(self.name()))
                 .thenCompose(ids -> Async.map(ids, id -> directory.readGroup(id).thenAccept(this::host)))
-                .thenCompose(all -> Async.bestEffort(keepNote()))
+                .thenCompose(all -> Async.bestEffort(keepNote(true)))
                 .whenComplete((learnt, failure) -> unlearnt = failure == null || unlearnt.isEmpty()
                         ? ""
                         : "the catalog: " + Async.cause(failure).getMessage());
@@ -216,6 +229,10 @@ public final class StoreNode implements Network.Service {
     }
 
     private CompletableFuture<Void> keepNote() {
+        return keepNote(isNoteWhole());
+    }
+
+    private CompletableFuture<Void> keepNote(boolean isWhole) {
         List<Group> groups = Stream.concat(
                         hosted.values().stream().map(HostedReplica::group),
                         noted.stream().flatMap(it -> it.groups().stream()))
@@ -223,7 +240,7 @@ public final class StoreNode implements Network.Service {
                 .map(store.directory()::remember)
                 .distinct()
                 .toList();
-        NodeNote note = new NodeNote(self.name(), store.charters().known().orElseThrow(), groups);
+        NodeNote note = new NodeNote(self.name(), store.charters().known().orElseThrow(), groups, isWhole);
         if (!noted.equals(Optional.of(note)) || noting.isCompletedExceptionally()) {
             noted = Optional.of(note);
             noting = ports.disks().keepNote(Tagged.encode(note));
