@@ -20,7 +20,7 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
     static final long WINDOW_BYTES = 16 << 20;
 
     private static final long ALL_LANES_BYTES = 256 << 20;
-    /** Cassandra's TCP user timeout: a real sender that hears nothing for so long gives up, and the bytes are lost. */
+    /** A real sender that hears nothing gives up in the end, and the bytes are lost. This one does so early. */
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** How soon a lane that is waiting notices a heal or a shorter delay. */
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /**
  * Finds the rate at which queues begin to grow, by hunting around it: a little faster while the median request is
- * quick, slower when it is not. It never overloads the cluster for long, which would leave hints behind.
+ * quick, slower when it is not. It never overloads the cluster for long, which would leave a backlog between sites.
  */
 final class CapacitySearch {
     static final double FIRST_RATE = 300;

@@ -64,16 +64,12 @@ public record DataFolderFaults(Path path) {
         }
     }
 
-    /**
-     * A dead node loses the writes that it keeps for others, and this returns their bytes. On Cassandra those are its hints.
-     * Decant's own node keeps them in its log, among its rows, so it loses its whole disk.
-     */
-    public long loseHints() {
-        Path hints = path.resolve("hints");
-        boolean isCassandra = Files.isDirectory(hints);
-        long bytes = (isCassandra ? list(hints) : files(".*\\.(log|sst)"))
-                .stream().mapToLong(file -> file.toFile().length()).sum();
-        list(isCassandra ? hints : path).forEach(DataFolderFaults::delete);
+    /** A dead node loses its log, and so its whole disk, since the log lies among the rows. Returns the bytes of both. */
+    public long loseLogAndRows() {
+        long bytes = files(".*\\.(log|sst)").stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+        empty();
         return bytes;
     }
 

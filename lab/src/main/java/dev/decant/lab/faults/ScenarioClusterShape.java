@@ -10,8 +10,6 @@ public enum ScenarioClusterShape {
     REPLICAS,
     /** A ring for each placement and one for the catalog, with one replica in each site. */
     RINGS,
-    /** The same, for scenarios that lose what is on its way between sites. */
-    RINGS_WITHOUT_HINTS,
     /** One ring of six nodes in each of two sites, so that no node holds every row. */
     WIDE,
     /** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
@@ -38,7 +36,7 @@ public enum ScenarioClusterShape {
         return switch (this) {
             case REPLICAS, SECURE, LAST_RELEASE ->
                 shape.nodes(3).sharedRing(true).secure(this == SECURE);
-            case RINGS, RINGS_WITHOUT_HINTS -> shape.nodes(1).catalogRing(true);
+            case RINGS -> shape.nodes(1).catalogRing(true);
             case SPARE_SITE ->
                 shape.sites(form.of(3, 4))
                         .nodes(form.of(1, 3))

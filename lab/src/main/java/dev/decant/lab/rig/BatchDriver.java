@@ -26,7 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 final class BatchDriver {
     static final String CANCELLED = "cancelled at the time limit";
     private static final int DISK_PATIENCE_SECONDS = 240;
-    /** The nodes' figures travel by gossip, so one look that finds no work proves nothing. */
+    /** Disk work comes in bursts, so one look that finds no work proves nothing. */
     private static final int IDLE_SECONDS = 10;
 
     private final List<SiteConnections> sites;

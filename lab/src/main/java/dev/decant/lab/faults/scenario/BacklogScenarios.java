@@ -30,8 +30,8 @@ public final class BacklogScenarios {
     private BacklogScenarios() {}
 
     /**
-     * In a cut, an import piles up hints. Behind those go clients' writes to a few of many tables, and one coordinator
-     * loses its hints. The clients' writes must not have to wait for the import, nor for a repair of every table.
+     * In a cut, an import fills the logs. Behind it go clients' writes to a few of many tables, and one node loses its disk.
+     * The clients' writes must reach the other sites soon all the same.
      */
     public static void backlog(ScenarioRun run) {
         run.rest();
@@ -48,7 +48,7 @@ public final class BacklogScenarios {
             run.cluster().cut(run.lastSite());
             imported.preloadPart(imported.clients().subList(0, 1), batch -> true);
             run.note("imported %,d documents; meanwhile %s".formatted(large.docs(), run.sample()));
-            writeAndLoseHints(run, manyTables);
+            writeAndLoseADisk(run, manyTables);
 
             run.sample();
             run.cluster().heal();
@@ -71,22 +71,21 @@ public final class BacklogScenarios {
         run.resume();
     }
 
-    private static void writeAndLoseHints(ScenarioRun run, Load manyTables) {
+    private static void writeAndLoseADisk(ScenarioRun run, Load manyTables) {
         try (Traffic writers = manyTables.start(WRITERS, run.rate())) {
             // Longer than the network keeps bytes.
             run.pass(33, 60);
             run.note("in the cut: " + writers.sample());
         }
-        ClusterProcess coordinator =
-                run.faultCluster().nodes(run.lastSite(), "hot").get(1);
-        run.faultCluster().kill(coordinator);
-        long lost = new DataFolderFaults(coordinator).loseHints();
-        run.note("%,d bytes of hints are lost".formatted(lost));
-        run.expect(lost > 0, "the coordinator had no hints to lose");
-        run.faultCluster().revive(List.of(coordinator));
+        ClusterProcess node = run.faultCluster().nodes(run.lastSite(), "hot").get(1);
+        run.faultCluster().kill(node);
+        long lost = new DataFolderFaults(node).loseLogAndRows();
+        run.note("%,d bytes of log and rows are lost".formatted(lost));
+        run.expect(lost > 0, "the node had nothing to lose");
+        run.faultCluster().revive(List.of(node));
     }
 
-    /** A site returns to the catalog's hints of a long and busy cut: very many, tiny, and all for one partition. */
+    /** A site returns to the catalog's writes of a long and busy cut: very many, tiny, and all for one partition. */
     public static void rush(ScenarioRun run) {
         run.rest();
         String site = run.lastSite();

@@ -98,8 +98,8 @@ public final class BadDisks {
         List<ClusterProcess> others = new ArrayList<>(run.cluster().processes(ClusterProcess.Role.STORAGE));
         others.removeIf(node -> faults.stream().anyMatch(fault -> fault.befalls(node)));
         ProcessLogs bystanders = new ProcessLogs(run.cluster(), others);
-        if (faults.stream().anyMatch(fault -> fault.kind() == DiskFault.Kind.HINTS)) {
-            // Longer than a write's timeout, after which it becomes a hint.
+        if (faults.stream().anyMatch(fault -> fault.kind() == DiskFault.Kind.WRITE_AHEAD_LOG_IN_A_CUT)) {
+            // So that the damaged log holds writes that some site lacks.
             run.cluster().cut(run.lastSite());
             run.pass(7, 7);
         }

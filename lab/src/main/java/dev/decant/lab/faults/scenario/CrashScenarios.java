@@ -56,13 +56,13 @@ public final class CrashScenarios {
     }
 
     /**
-     * A site is cut off for longer than the network keeps bytes, and a coordinator on each side dies with its hints.
+     * A site is cut off for longer than the network keeps bytes, and a node on each side dies with its disk.
      * Clients then nearly stop, so that new writes do not hide the missing ones.
      */
-    public static void lostHints(ScenarioRun run) {
+    public static void lostLogs(ScenarioRun run) {
         if (run.form() == ScenarioLength.LONG) {
             // First for a repair that is asked for: the moment it is done, nothing may be missing.
-            loseHints(run);
+            loseLogs(run);
             run.operators().rest(true);
             run.endFaults();
             run.load().repair();
@@ -70,23 +70,23 @@ public final class CrashScenarios {
             run.operators().rest(false);
             run.traffic().rate(run.rate());
         }
-        loseHints(run);
+        loseLogs(run);
     }
 
-    private static void loseHints(ScenarioRun run) {
+    private static void loseLogs(ScenarioRun run) {
         run.cluster().cut(run.lastSite());
         run.pass(33, 60);
         run.traffic().rate(2);
         long lost = 0;
-        List<ClusterProcess> coordinators = Stream.of(run.sites().get(0), run.lastSite())
+        List<ClusterProcess> nodes = Stream.of(run.sites().get(0), run.lastSite())
                 .map(site -> run.faultCluster().nodes(site, "hot").get(1))
                 .toList();
-        for (ClusterProcess coordinator : coordinators) {
-            run.faultCluster().kill(coordinator);
-            lost += new DataFolderFaults(coordinator).loseHints();
+        for (ClusterProcess node : nodes) {
+            run.faultCluster().kill(node);
+            lost += new DataFolderFaults(node).loseLogAndRows();
         }
-        run.note("%,d bytes of hints are lost".formatted(lost));
-        run.expect(lost > 0, "the coordinators had no hints to lose");
+        run.note("%,d bytes of logs and rows are lost".formatted(lost));
+        run.expect(lost > 0, "the nodes had nothing to lose");
     }
 
     /** Every process of a site dies at once, and all are started together. The kernel's cache survives this. */

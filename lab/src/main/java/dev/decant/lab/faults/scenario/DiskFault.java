@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class DiskFault {
     /** The first six change a random byte of a random file of that kind. */
     enum Kind {
-        DATA("replicas/[^/]*/[^/]*\\.sst"),
-        OTHER_COMPONENT("replicas/[^/]*/MANIFEST.*"),
-        SYSTEM_TABLE("replicas/[^/]*/(CURRENT|IDENTITY|OPTIONS.*)"),
-        COMMIT_LOG("replicas/[^/]*/[^/]*\\.log"),
-        HINTS("replicas/[^/]*/[^/]*\\.log"),
+        ROW_FILE("replicas/[^/]*/[^/]*\\.sst"),
+        MANIFEST("replicas/[^/]*/MANIFEST.*"),
+        SMALL_ROCKSDB_FILE("replicas/[^/]*/(CURRENT|IDENTITY|OPTIONS.*)"),
+        WRITE_AHEAD_LOG("replicas/[^/]*/[^/]*\\.log"),
+        WRITE_AHEAD_LOG_IN_A_CUT("replicas/[^/]*/[^/]*\\.log"),
         OTHER_FILE("(?!replicas/).*|replicas/[^/]*/[a-z]+"),
         FULL(null),
         OLD(null),
@@ -66,7 +66,7 @@ final class DiskFault {
             ScenarioRun run, RandomGenerator random, Kind kind, ClusterProcess node, ClusterProcess neighbour) {
         DiskFault fault = new DiskFault(run, random, kind, node);
         if (fault.kind == Kind.FULL && !DataFolderFaults.canMount(Path.of(node.dataDir() + ".trial"))) {
-            fault.kind = Kind.DATA;
+            fault.kind = Kind.ROW_FILE;
         }
         switch (fault.kind) {
             case FULL -> run.faultCluster().smallDisk(node);
@@ -119,14 +119,14 @@ final class DiskFault {
             List<Path> files = disk.files(requireNonNull(kind.files));
             if (files.isEmpty()) {
                 // Any node has these.
-                kind = Kind.SYSTEM_TABLE;
+                kind = Kind.SMALL_ROCKSDB_FILE;
                 continue;
             }
             damaged = files.get(random.nextInt(files.size()));
             long offset = random.nextLong(Math.max(1, bytesInUse(damaged)));
             if (DataFolderFaults.flip(damaged, offset, random.nextInt(1, 256))) {
-                // The commit log is read only at a start, so its damage would otherwise show in a later round.
-                if (kind == Kind.COMMIT_LOG || random.nextBoolean()) {
+                // A write-ahead log is read only at a start, so its damage would otherwise show in a later round.
+                if (kind == Kind.WRITE_AHEAD_LOG || random.nextBoolean()) {
                     run.faultCluster().kill(node);
                 }
                 return "byte %d of %s%s"
@@ -141,7 +141,7 @@ final class DiskFault {
 
     /** Logs are made at their full size, and a byte in the part that is still zero would seldom matter. */
     private long bytesInUse(Path file) {
-        if (isOfATable()) {
+        if (isRowFile()) {
             return file.toFile().length();
         }
         try {
@@ -158,10 +158,8 @@ final class DiskFault {
         }
     }
 
-    private boolean isOfATable() {
-        return damaged != null
-                && (damaged.startsWith(disk.path().resolve("data"))
-                        || damaged.toString().endsWith(".sst"));
+    private boolean isRowFile() {
+        return damaged != null && damaged.toString().endsWith(".sst");
     }
 
     /** A node whose damage came while it ran gets no help, and must not end. */
@@ -184,7 +182,7 @@ final class DiskFault {
     }
 
     void awaitMended() {
-        if (isOfATable()) {
+        if (isRowFile()) {
             run.await(damaged + " to be set aside or compacted", () -> Files.notExists(damaged));
         }
         // A node sets a file aside just before it closes its ports.

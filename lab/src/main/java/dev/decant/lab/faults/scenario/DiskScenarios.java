@@ -35,7 +35,7 @@ public final class DiskScenarios {
         String site = run.lastSite();
         List<ClusterProcess> nodes = run.faultCluster().nodes(site, "hot");
         ClusterProcess forgetful = nodes.get(0);
-        ClusterProcess events = nodes.get(1);
+        ClusterProcess witness = nodes.get(1);
         ClusterProcess stale = nodes.get(2);
 
         run.faultCluster().kill(stale);
@@ -46,8 +46,7 @@ public final class DiskScenarios {
 
         run.cluster().cut(site);
         run.faultCluster().kill(forgetful);
-        run.cluster().pause(events.name());
-        new DataFolderFaults(forgetful).loseHints();
+        run.cluster().pause(witness.name());
         damage.accept(new DataFolderFaults(forgetful));
         run.cluster().start(forgetful.name());
         run.cluster().start(stale.name());
@@ -60,7 +59,7 @@ public final class DiskScenarios {
         run.note("both nodes are ready");
         // The two must now know everything by themselves.
         run.pass(3, 10);
-        run.cluster().pause(events.name());
+        run.cluster().pause(witness.name());
         run.load().audit();
         run.note("audited without that node");
     }

@@ -17,8 +17,7 @@ import java.util.Map;
  * A promotion that reached one replica and failed, and comes out during a later move. It does so for two tables at
  * once: under a cancel that is still on its way, and under a further move, after its target has been purged.
  *
- * <p>A write is lost on its
- * way to two replicas, and the third dies before any other has followed it.
+ * <p>The write is lost on its way to two replicas, and the third dies before any other has followed it.
  */
 public final class GhostPromotion {
 

@@ -129,7 +129,7 @@ public final class NetworkScenarios {
         return Duration.between(began, Instant.now());
     }
 
-    /** Cuts come and go, some of them one-way, some too brief for Cassandra to notice and some long enough to lose bytes. */
+    /** Cuts come and go, some of them one-way, some too brief to end a connection and some long enough to lose bytes. */
     public static void flapping(ScenarioRun run) {
         for (int round = 0; round < run.form().of(6, 24); round++) {
             String cut = cutSomething(run, round % 2 == 0);

@@ -56,7 +56,7 @@ public final class SiteRetirement {
                         () -> servers.stream().allMatch(server -> isRetired(server, lost)));
             }
             run.expect(servers.stream().noneMatch(SiteRetirement::takesWrites), "the retired site still takes writes");
-            // Time for hints and for the schema to cross, if they can.
+            // Time for the logs to cross, if they can.
             run.pass(10, 90);
             cutOff.audit();
             run.note("the retired site, and its export: " + run.expectKept(cutOff));

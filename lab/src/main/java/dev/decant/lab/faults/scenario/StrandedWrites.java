@@ -26,14 +26,14 @@ public final class StrandedWrites {
     private static final Duration READABLE_WITHIN = Duration.ofSeconds(30);
 
     private final ScenarioRun run;
-    private final boolean hints;
+    private final boolean arrives;
 
-    private StrandedWrites(ScenarioRun run, boolean hints) {
+    private StrandedWrites(ScenarioRun run, boolean arrives) {
         this.run = run;
-        this.hints = hints;
+        this.arrives = arrives;
     }
 
-    public static void withHints(ScenarioRun run) {
+    public static void arrivingLate(ScenarioRun run) {
         StrandedWrites script = new StrandedWrites(run, true);
         script.onTwoTables("early", moves -> script.lagBeforeTheMove(moves, false));
         if (run.form() == ScenarioLength.LONG) {
@@ -42,8 +42,8 @@ public final class StrandedWrites {
         script.onTwoTables("late", script::lagDuringTheHandshake);
     }
 
-    /** On nodes that keep no hints, which is to lose them all without the restart that would give it away. */
-    public static void withoutHints(ScenarioRun run) {
+    /** The bytes that the lag holds are lost, without a restart that would give it away. */
+    public static void lostOnTheWay(ScenarioRun run) {
         StrandedWrites script = new StrandedWrites(run, false);
         script.onTwoTables("paused", moves -> script.lagBeforeTheMove(moves, true));
         if (run.form() == ScenarioLength.LONG) {
@@ -53,7 +53,7 @@ public final class StrandedWrites {
     }
 
     private void onTwoTables(String name, Consumer<List<WatchedMove>> script) {
-        String prefix = (hints ? "stranded-" : "unhinted-") + name;
+        String prefix = (arrives ? "stranded-" : "lost-") + name;
         try (WatchedMove purging = new WatchedMove(run, prefix + "-purging", Optional.of("0s"));
                 WatchedMove retaining = new WatchedMove(run, prefix + "-retaining", Optional.empty())) {
             List<WatchedMove> moves = List.of(purging, retaining);
@@ -67,7 +67,7 @@ public final class StrandedWrites {
     private void lagBeforeTheMove(List<WatchedMove> moves, boolean pauseAServer) {
         String first = run.sites().get(0);
         moves.forEach(move -> move.startTrafficIn(run.sites()));
-        lag(List.of("hot"), hints ? LAG : FOR_LONG);
+        lag(List.of("hot"), arrives ? LAG : FOR_LONG);
         write(moves, first);
         moves.forEach(move -> move.start(first, false));
         watch(moves, Duration.ofSeconds(6));
@@ -145,10 +145,10 @@ public final class StrandedWrites {
         moves.forEach(WatchedMove::awaitEnd);
     }
 
-    /** Decant's own nodes keep no hints to do without. So that the writes do not come by themselves, their bytes are lost. */
+    /** What a link holds arrives in the end, unless it is lost here. */
     private void write(List<WatchedMove> moves, String site) {
         moves.forEach(move -> move.writeIn(site));
-        if (!hints) {
+        if (!arrives) {
             RetryingCalls.sleep(SENT_WITHIN);
             run.cluster().loseWhatIsHeld();
         }
