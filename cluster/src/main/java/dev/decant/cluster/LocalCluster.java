@@ -314,6 +314,11 @@ public final class LocalCluster implements AutoCloseable {
         switches.loseWhatIsHeld();
     }
 
+    /** All that {@link #loseWhatIsHeld} has dropped so far. A link takes a moment to do so. */
+    public long lostBytes() {
+        return switches.lostBytes();
+    }
+
     /** Ends every cut, isolation and lag. */
     public void heal() {
         switches.heal();

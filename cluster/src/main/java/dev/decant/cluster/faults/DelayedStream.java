@@ -97,6 +97,8 @@ final class DelayedStream extends ChannelInboundHandlerAdapter {
         if (!parcels.isEmpty()
                 && parcels.peek().losses() != switches.losses()
                 && (wasHeld || isCut || switches.lags(node))) {
+            switches.countLost(
+                    parcels.stream().mapToLong(it -> it.bytes().readableBytes()).sum());
             giveUp();
         } else if (!isCut) {
             lastOpenAt = now;

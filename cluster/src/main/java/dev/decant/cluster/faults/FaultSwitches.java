@@ -27,7 +27,8 @@ public final class FaultSwitches {
     private static final int SKEW = LAG + LoopbackAddresses.MAX_PROCESSES;
     private static final int BYTES = SKEW + LoopbackAddresses.MAX_PROCESSES;
     private static final int LOSSES = BYTES + PAIRS;
-    private static final int SLOTS = LOSSES + 1;
+    private static final int LOST_BYTES = LOSSES + 1;
+    private static final int SLOTS = LOST_BYTES + 1;
 
     private final ByteBuffer slots;
 
@@ -68,6 +69,14 @@ public final class FaultSwitches {
 
     long losses() {
         return get(LOSSES);
+    }
+
+    void countLost(long bytes) {
+        SLOT.getAndAdd(slots, LOST_BYTES * Long.BYTES, bytes);
+    }
+
+    public long lostBytes() {
+        return get(LOST_BYTES);
     }
 
     boolean lags(int node) {

@@ -69,6 +69,11 @@ final class DiskFault {
             fault.kind = Kind.ROW_FILE;
         }
         switch (fault.kind) {
+            // A new node has its rows in memory and in its log, until a move's fill brings it a file.
+            case ROW_FILE ->
+                run.await(
+                        node.name() + " to have a file of rows",
+                        () -> !fault.files().isEmpty());
             case FULL -> run.faultCluster().smallDisk(node);
             case OLD -> fault.copy(node);
             case FOREIGN -> fault.copy(neighbour);
@@ -116,11 +121,9 @@ final class DiskFault {
     /** Always before any kill, so that the files' times give nothing away. */
     private String damageAByte() {
         for (int tries = 0; tries < TRIES; tries++) {
-            List<Path> files = disk.files(requireNonNull(kind.files));
+            List<Path> files = files();
             if (files.isEmpty()) {
-                // Any node has these.
-                kind = Kind.SMALL_ROCKSDB_FILE;
-                continue;
+                break;
             }
             damaged = files.get(random.nextInt(files.size()));
             long offset = random.nextLong(Math.max(1, bytesInUse(damaged)));
@@ -137,6 +140,10 @@ final class DiskFault {
             }
         }
         throw new IllegalStateException("found no file of " + node.name() + " to damage");
+    }
+
+    private List<Path> files() {
+        return disk.files(requireNonNull(kind.files));
     }
 
     /** Logs are made at their full size, and a byte in the part that is still zero would seldom matter. */

@@ -150,7 +150,9 @@ public final class StrandedWrites {
         moves.forEach(move -> move.writeIn(site));
         if (!arrives) {
             RetryingCalls.sleep(SENT_WITHIN);
+            long before = run.cluster().lostBytes();
             run.cluster().loseWhatIsHeld();
+            run.await("the lag's bytes to be lost", () -> run.cluster().lostBytes() > before);
         }
     }
 
