@@ -1198,7 +1198,6 @@ components:
         - {const: idempotency-key-reused, title: "409", description: The key came with another request before.}
         - {const: already-cancelled, title: "409", description: "The move has been undone, and the table has been ordered elsewhere since."}
         - {const: too-many-pauses, title: "409", description: "The move is paused already, by 256 calls."}
-        - {const: upgrade-in-progress, title: "409", description: "A server or a mover still runs the last release, which could not read what this call writes."}
         - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}
         - {const: too-many-copies, title: "409", description: "The table has 64 copies that are not purged. Wait, or expire earlier moves."}
         - {const: move-superseded, title: "409", description: A later order has taken over.}

@@ -39,8 +39,6 @@ final class ApiServer implements ProcessRole {
     ApiServer(SharedComponents components) {
         this.components = components;
         this.role = new ServerRole(components.ports(), components.settings(), components.store());
-        role.moves().checkPausesWith(components.reports()::requireUpgraded);
-        role.batches().checkPausesWith(components.reports()::requireUpgraded);
         Gauge.builder("decant.cached.tables", role::cachedTables)
                 .description("Tables whose view this server holds")
                 .register(components.meters());

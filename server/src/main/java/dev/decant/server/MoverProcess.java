@@ -5,8 +5,6 @@ import dev.decant.operations.role.MoverRole;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.server.access.FirstToken;
-import dev.decant.server.access.Tokens;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.monitoring.NodeGauges;
 import dev.decant.server.monitoring.SiteGauges;
@@ -28,12 +26,8 @@ final class MoverProcess implements ProcessRole {
         Ports ports = components.ports();
         Limits limits = components.settings().limits();
         role = new MoverRole(ports, components.settings(), components.store());
-        role.keepSettled(() -> List.of(Tokens.PARTITION, FirstToken.PARTITION));
-        role.whileUnsettled(components.authorizer().tokens()::resend);
-        role.afterSettling(components.authorizer().audit()::settle);
         sites = components.settings().siteRegistry();
         reports = components.reports();
-        role.batches().checkPausesWith(reports::requireUpgraded);
         gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());
         reporting =
                 new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);

@@ -128,11 +128,7 @@ public final class ServerProcess {
         Ports ports = StorePorts.of(store, wakeup);
         SiteRegistry sites = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
         Settings settings = new Settings(
-                sites,
-                config.name(),
-                config.lease(),
-                new PlacementRegistry(ports, Limits.STANDARD, List.of()),
-                Limits.STANDARD);
+                sites, config.name(), config.lease(), new PlacementRegistry(ports, Limits.STANDARD), Limits.STANDARD);
         FirstToken firstToken = new FirstToken(
                 loop, ports.metadata(), config.site() + "/" + config.name(), config.bootstrapTokenSha256());
         Tokens tokens = new Tokens(

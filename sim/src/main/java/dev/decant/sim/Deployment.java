@@ -136,7 +136,7 @@ public final class Deployment {
     }
 
     private Settings settings(Machine machine, Ports ports) {
-        PlacementRegistry placements = new PlacementRegistry(ports, shape.limits(), List.of());
+        PlacementRegistry placements = new PlacementRegistry(ports, shape.limits());
         String site = world.sites().get(machine.site());
         return new Settings(
                 new SiteRegistry(ports, shape.limits(), site, world.sites()),

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundControl;
+import dev.decant.mover.pacing.Chunk;
 import dev.decant.mover.pacing.Pacer;
-import dev.decant.protocol.port.BulkTransfer.Chunk;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;

@@ -36,6 +36,12 @@ public final class DeployCommand {
         TopologyFile file = TopologyFile.read(source);
         Topology topology = file.topology();
         topology.rings().forEach(this::warnIfSmall);
+        if (file.listsBuilders()) {
+            spec.commandLine()
+                    .getErr()
+                    .println(
+                            "warning: the ring builder and its placement are left out, as replicas build their own files");
+        }
         try {
             DeploymentWriter writer = new DeploymentWriter(file, out);
             int hosts = writer.write();

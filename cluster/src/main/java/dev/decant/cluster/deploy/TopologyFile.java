@@ -9,7 +9,6 @@ import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.mover.config.Placement.Profile;
-import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.StoreConfig;
 import dev.decant.server.json.Json;
 import java.io.IOException;
@@ -58,6 +57,9 @@ record TopologyFile(
 
     private static final String NAME = "[a-z][a-z0-9-]{0,23}";
     private static final String COLD_NAME = "(cold|archiv).*";
+    /** Before 0.3.0 this ring only built files. Nobody has kept its disks safe, so it must not come to hold tables. */
+    static final String BUILDERS = "builder";
+
     private static final JvmSize NODE = new JvmSize(8192, 0, false);
     private static final JvmSize SERVER = new JvmSize(256, 2, false);
     private static final JvmSize MOVER = new JvmSize(768, 2, false);
@@ -106,6 +108,10 @@ record TopologyFile(
             require(rings != null && servers != null && movers != null, "a site needs rings, servers and movers");
         }
 
+        Set<String> ringNames() {
+            return rings.keySet().stream().filter(it -> !it.equals(BUILDERS)).collect(Collectors.toSet());
+        }
+
         Map<String, String> rackByHost() {
             Map<String, String> byHost = new HashMap<>();
             racks.forEach((rack, hosts) -> HostRanges.expand(requireNonNullElse(hosts, List.of()))
@@ -142,8 +148,9 @@ record TopologyFile(
     static TopologyFile read(Path file) {
         try (InputStream yaml = Files.newInputStream(file)) {
             TopologyFile read = Json.read(YamlToJson.convert(yaml), TopologyFile.class);
-            read.check();
-            return read;
+            TopologyFile used = read.withoutBuilders();
+            used.check();
+            return used;
         } catch (IllegalArgumentException e) {
             throw new ClusterException(file.toString(), e);
         } catch (IOException e) {
@@ -151,18 +158,26 @@ record TopologyFile(
         }
     }
 
+    private TopologyFile withoutBuilders() {
+        require(!catalogRing.equals(BUILDERS), "the ring builder is left out: give another catalogRing");
+        Map<String, Placement> used = new LinkedHashMap<>(placements);
+        used.values().removeIf(it -> it.ring().equals(BUILDERS));
+        return new TopologyFile(
+                name, lease, plaintext, firstToken, paths, used, catalogRing, sizes, sites, retired, cluster);
+    }
+
+    boolean listsBuilders() {
+        return sites.values().stream().anyMatch(it -> it.rings().containsKey(BUILDERS));
+    }
+
     private void check() {
-        require(
-                !catalogRing.equals(PlacementName.BUILDERS),
-                "the ring builder only builds files: give another catalogRing");
         List<String> rings = ringNames();
         Stream.of(List.of(name), rings, placements.keySet(), sites.keySet())
                 .flatMap(Collection::stream)
                 .forEach(word ->
                         require(word != null && word.matches(NAME), "the name " + word + " must match " + NAME));
         sites.forEach((site, parts) -> require(
-                parts != null
-                        && (retired.contains(site) || parts.rings().keySet().equals(Set.copyOf(rings))),
+                parts != null && (retired.contains(site) || parts.ringNames().equals(Set.copyOf(rings))),
                 "site " + site + " must have hosts for exactly the rings " + rings));
         retired.forEach(site -> require(
                 sites.containsKey(site),
@@ -170,7 +185,8 @@ record TopologyFile(
         require(!retired.containsAll(sites.keySet()), "not every site can be retired");
         sizes.keySet()
                 .forEach(key -> require(
-                        rings.contains(key) != (key.equals("server") || key.equals("mover")),
+                        rings.contains(key)
+                                != List.of("server", "mover", BUILDERS).contains(key),
                         "sizes has " + key + ", which is not one of " + rings + ", server and mover"));
         Topology topology = topology();
         requireDistinct(

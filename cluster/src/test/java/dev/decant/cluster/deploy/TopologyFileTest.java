@@ -43,8 +43,8 @@ class TopologyFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             name: small          | nmae: small          | give a name
             name: small          | name: Small          | the name Small must match
+            catalogRing: main    | catalogRing: builder | the ring builder is left out
             catalogRing: main    | catalogRing: other   | exactly the rings [main, other]
-            catalogRing: main    | catalogRing: builder | the ring builder only builds files
             10.2.0.{1..3}        | 10.1.0.{3..5}        | 10.1.0.3 is listed twice
             10.2.0.{1..3}        | 10.2.0.{3..1}        | runs backwards
             10.2.0.{1..3}        | db{1..3}             | list ring main by IP address
@@ -103,6 +103,15 @@ class TopologyFileTest {
         assertThat(read(dir, yaml).coldPlacements()).containsExactlyInAnyOrder("archive", "cold-2", "old", "logs");
         assertThatThrownBy(() -> read(dir, yaml.replace("profile: hot", "profile: warm")))
                 .hasMessageContaining("one of [hot, cold]");
+    }
+
+    @Test
+    void buildersOfAnOlderTopologyHoldNoTables(@TempDir Path dir) throws IOException {
+        String older = ALIASED.replace("{hot: main}", "{hot: main, builder: builder}")
+                        .replace("rings: {", "rings: {builder: [10.0.1.1], ")
+                + "sizes: {builder: {heapMiB: 6144}}";
+
+        assertThat(read(dir, older)).isEqualTo(read(dir, ALIASED));
     }
 
     private static Topology read(Path dir, String yaml) throws IOException {

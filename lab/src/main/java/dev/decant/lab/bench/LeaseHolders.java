@@ -47,7 +47,7 @@ final class LeaseHolders implements AutoCloseable {
         UdpWakeupChannel wakeup = new UdpWakeupChannel(site.loop(), InetAddress.getLoopbackAddress());
 
         Ports ports = StorePorts.of(site.store(), wakeup);
-        PlacementRegistry placements = new PlacementRegistry(ports, Limits.STANDARD, List.of());
+        PlacementRegistry placements = new PlacementRegistry(ports, Limits.STANDARD);
         Duration lease = Durations.parse(cluster.file().lease());
         return new ServerRole(
                 ports,

@@ -2,10 +2,8 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.AuditLog;
-import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Backend;
 import java.time.Duration;
@@ -50,11 +48,6 @@ class AuditLogTest {
 
     @Test
     void whatALongCutKeptFromASiteReachesItsTablesRecordToo() {
-        new Deployment(world, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
-                .movers()
-                .get(0)
-                .role()
-                .afterSettling(east::settle);
         world.backend().cutOff(1, true, true);
         List<AuditLog.Entry> entries = List.of(record(west, 15), record(west, 0), record(west, -30));
         world.runFor(Duration.ofMinutes(1));
@@ -72,11 +65,6 @@ class AuditLogTest {
                 .map(site -> three.ports(three.boot("server-in-" + site, site), (event, subject, detail) -> {}))
                 .map(it -> new AuditLog(it.loop(), it.metadata()))
                 .toList();
-        new Deployment(three, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
-                .movers()
-                .get(0)
-                .role()
-                .afterSettling(logs.get(0)::settle);
         three.nodes().killRing(Backend.CATALOG, 2);
         three.backend().cutOff(1, true, true);
         three.await(logs.get(1).record(entry(0)));

@@ -53,7 +53,6 @@ class FirstTokenRestartsTest {
         Tokens east = start("one", "east", null);
         world.backend().cutOff(1, false, false);
 
-        world.await(east.resend());
         world.runFor(Duration.ofSeconds(5));
 
         assertThat(admits(start("two", "west", "first"), "first")).isFalse();

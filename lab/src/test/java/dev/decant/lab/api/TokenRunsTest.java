@@ -8,7 +8,6 @@ import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.access.Tokens;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
@@ -74,10 +73,7 @@ class TokenRunsTest {
             world = World.small(seed, SITES);
             random = world.random();
             Arrays.setAll(servers, this::boot);
-            new Deployment(world, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
-                    .movers().stream()
-                            .map(SimulatedProcess::role)
-                            .forEach(mover -> mover.keepSettled(() -> List.of(Tokens.PARTITION)));
+            new Deployment(world, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD));
         }
 
         void play() {

@@ -13,7 +13,6 @@ import dev.decant.server.access.Role;
 import dev.decant.server.access.Token;
 import dev.decant.server.access.Tokens;
 import dev.decant.sim.Deployment;
-import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Backend;
@@ -81,7 +80,6 @@ class TokensTest {
                 .token();
         world.nodes().setClocksAhead(-YEAR_MICROS);
         world.await(one.revoke(brief.id()));
-        world.await(one.resend());
         world.nodes().setClocksAhead(YEAR_MICROS);
         world.runFor(Duration.ofMinutes(1));
 
@@ -104,11 +102,7 @@ class TokensTest {
     void twoDeadSitesKeepNeitherARevocationNorANewTokenFromTheOthers() {
         World four = World.small(1, List.of("a", "b", "dead", "gone"));
         List<Tokens> sites = inEachSite(four);
-        new Deployment(four, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD))
-                .movers().stream().map(SimulatedProcess::role).limit(1).forEach(mover -> {
-                    mover.keepSettled(() -> List.of(PARTITION));
-                    mover.whileUnsettled(sites.get(0)::resend);
-                });
+        new Deployment(four, new Deployment.Shape(0, 1, Duration.ofSeconds(10), Limits.STANDARD));
         Optional<Duration> aDay = Optional.of(Duration.ofDays(1));
         Tokens.Issued old = four.await(sites.get(0).issue(request("old", aDay), ALICE));
 

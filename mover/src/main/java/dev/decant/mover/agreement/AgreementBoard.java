@@ -2,8 +2,6 @@ package dev.decant.mover.agreement;
 
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.repair.Agreement;
-import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
@@ -35,7 +33,7 @@ import java.util.stream.Stream;
  * {@link Moment} by its own catalog nodes' monotonic clocks. Another reads the beacons, <em>then</em> passes a barrier, and echoes
  * them. Any site can tell the age of its own beacon in that echo.
  */
-public final class AgreementBoard implements Agreement {
+public final class AgreementBoard {
 
     private static final MetadataPartition BEACONS = MetadataPartition.everywhere("beacons");
     private static final MetadataPartition ECHOES = MetadataPartition.everywhere("echoes");
@@ -139,12 +137,10 @@ public final class AgreementBoard implements Agreement {
                         .map(other -> new Flow(placement, one, other)));
     }
 
-    @Override
     public CompletableFuture<Map<String, RepairWatermark>> ofAllSites(Optional<Instant> askedAt) {
         return of(settings.sites(), askedAt);
     }
 
-    @Override
     public CompletableFuture<Map<String, RepairWatermark>> ofSite(String site, Optional<Instant> askedAt) {
         return of(List.of(site), askedAt);
     }
@@ -179,7 +175,6 @@ public final class AgreementBoard implements Agreement {
                 age);
     }
 
-    @Override
     public CompletableFuture<Boolean> hasBacklog() {
         return echoes().thenApply(echoes -> placements().stream()
                 .flatMap(it -> flows(it.name(), List.of(settings.site())))

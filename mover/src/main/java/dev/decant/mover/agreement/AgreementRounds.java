@@ -8,11 +8,6 @@ import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.GroupTidier;
 import dev.decant.mover.membership.MoverMembership;
-import dev.decant.mover.repair.RepairAdoption;
-import dev.decant.mover.repair.RepairCounts;
-import dev.decant.mover.repair.RepairWatermark;
-import dev.decant.mover.repair.Repairs;
-import dev.decant.mover.repair.RequestedRepairRunner;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
@@ -25,7 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A mover's share of keeping the {@link AgreementBoard} up to date. Each flow has its own rounds, so a lost site holds up no other. */
-public final class AgreementRounds implements Repairs {
+public final class AgreementRounds {
     private static final int GROUPS_AT_ONCE = 64;
 
     private final Ports ports;
@@ -37,7 +32,6 @@ public final class AgreementRounds implements Repairs {
 
     private final List<PeriodicTask> routines;
     private final Map<Flow, PeriodicTask> rounds = new LinkedHashMap<>();
-    private final RepairCounts counts = new RepairCounts();
 
     public AgreementRounds(
             Ports ports,
@@ -63,24 +57,16 @@ public final class AgreementRounds implements Repairs {
                 new RepairAdoption(ports, settings, membership).routine());
     }
 
-    @Override
     public List<PeriodicTask> routines() {
         return routines;
     }
 
-    @Override
     public void stop() {
         rounds.values().forEach(PeriodicTask::stop);
     }
 
-    @Override
     public CompletableFuture<Map<String, RepairWatermark>> agreement() {
         return board.ofAllSites(Optional.empty());
-    }
-
-    @Override
-    public RepairCounts counts() {
-        return counts;
     }
 
     private CompletableFuture<Void> share() {

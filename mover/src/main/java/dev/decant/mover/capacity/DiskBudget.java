@@ -3,7 +3,7 @@ package dev.decant.mover.capacity;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.config.Placement;
-import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.port.Capacity.Disk;
 import dev.decant.protocol.row.PlacementName;
 import java.util.HashMap;
 import java.util.List;

@@ -27,8 +27,7 @@ public final class BatchingMetadataStore implements MetadataStore {
     /** Not for leases, nor for anything else that a client's request waits for. */
     public static Ports over(Ports ports, BatchingDelay batchingDelay) {
         MetadataStore batching = new BatchingMetadataStore(ports.loop(), ports.metadata(), batchingDelay);
-        return new Ports(
-                ports.loop(), batching, ports.rows(), ports.bulk(), ports.changeLog(), ports.wakeup(), ports.events());
+        return new Ports(ports.loop(), batching, ports.rows(), ports.capacity(), ports.wakeup(), ports.events());
     }
 
     @Override
@@ -49,11 +48,6 @@ public final class BatchingMetadataStore implements MetadataStore {
     @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return send(() -> metadata.settle(partition, from, limit));
-    }
-
-    @Override
-    public CompletableFuture<List<MetadataRow>> settleAmongMost(MetadataPartition partition, String from, int limit) {
-        return send(() -> metadata.settleAmongMost(partition, from, limit));
     }
 
     @Override

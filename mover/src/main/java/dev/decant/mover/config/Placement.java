@@ -10,7 +10,7 @@ import java.util.List;
  * @param name the {@linkplain PlacementName full name}, as storages hold it
  * @param cold whether it trades the speed of reads for disk space
  * @param closed it takes no new storages. It is never forgotten, as an order that raced its closing may still name it
- * @param groups those that new storages are spread over. None on Cassandra
+ * @param groups those that new storages are spread over
  */
 public record Placement(String name, boolean cold, boolean closed, List<Long> groups) {
     /** Of a short name. */
@@ -26,15 +26,6 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
 
     public Placement(String name, boolean cold, boolean closed) {
         this(name, cold, closed, List.of());
-    }
-
-    /** Nobody keeps the builders' disks safe, so a placement on their ring is closed, whatever any record says. */
-    public Placement {
-        closed |= isOnBuilders(name);
-    }
-
-    public static boolean isOnBuilders(String name) {
-        return PlacementName.parse(name).ring().equals(PlacementName.BUILDERS);
     }
 
     public String shortName() {
@@ -60,11 +51,6 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
     public byte[] toBytes() {
         RecordCodec.Out out = RecordCodec.out().flag(cold).flag(closed);
         return (groups.isEmpty() ? out : out.list(groups, RecordCodec.Out::number)).seal();
-    }
-
-    /** One of which only the name is left. This is how a topology gives the profile. */
-    public static Placement unrecorded(String name) {
-        return new Placement(name, name.startsWith("cold"), true);
     }
 
     public static Placement of(String name, byte[] bytes) {

@@ -19,14 +19,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * The placements of the configuration file, those that operators have added or closed since, and those that another
- * file named. This decides where new storages may go, and what is repaired. A storage itself says where it lies.
+ * The placements that {@code decant init} and operators have added, or closed since. This decides where new storages may go.
+ * A storage itself says where it lies.
  */
 public final class PlacementRegistry {
     public static final MetadataPartition PARTITION = MetadataPartition.everywhere("placements");
@@ -34,20 +33,17 @@ public final class PlacementRegistry {
     private final Ports ports;
     private final Limits limits;
     private final PeriodicTask polling;
-    private final Map<String, Placement> configured = new TreeMap<>();
     private final Map<String, MetadataRow> stored = new TreeMap<>();
-    private final Set<String> noticed = new TreeSet<>();
     private Map<String, Placement> known;
     private boolean loaded;
     private CompletableFuture<Void> lastLook = Async.done();
     private boolean isLookWaiting;
 
-    public PlacementRegistry(Ports ports, Limits limits, List<Placement> configured) {
+    public PlacementRegistry(Ports ports, Limits limits) {
         this.ports = ports;
         this.limits = limits;
         this.polling =
                 new PeriodicTask(ports, () -> loaded ? limits.placementPoll() : limits.firstRetry(), this::refresh);
-        configured.forEach(it -> this.configured.put(it.name(), it));
         known = merge();
     }
 
@@ -89,17 +85,6 @@ public final class PlacementRegistry {
         return rank.newStorage(placement, shards).spreadOver(home == null ? List.of() : home.groups());
     }
 
-    /** One that has been in use may hold tables, so it counts as closed if nothing else names it. */
-    public void notice(String name) {
-        if (!Placement.isOnBuilders(name) && noticed.add(name)) {
-            known = merge();
-        }
-    }
-
-    public boolean isNoticed(String name) {
-        return noticed.contains(name);
-    }
-
     /** By a read that begins after this call, so that it knows of every closing that has returned. Callers share reads. */
     public CompletableFuture<Void> lookAgain() {
         if (!isLookWaiting) {
@@ -119,13 +104,8 @@ public final class PlacementRegistry {
                 .thenApply(settled -> isClosed(name));
     }
 
-    /** Not one that was only noticed: it may be open by a file that is newer than ours. */
     private boolean isClosed(String name) {
-        return declared().anyMatch(it -> it.name().equals(name) && it.closed());
-    }
-
-    private Stream<Placement> declared() {
-        return known.values().stream().filter(it -> configured.containsKey(it.name()) || stored.containsKey(it.name()));
+        return known.values().stream().anyMatch(it -> it.name().equals(name) && it.closed());
     }
 
     /** The open placement that is most like a closed one: by its short name, or else by its profile. */
@@ -141,15 +121,9 @@ public final class PlacementRegistry {
         return "placement must be one of: " + opened().map(Placement::shortName).collect(joining(", "));
     }
 
-    /** Refuses a short name that is in use on another ring, and another profile for a keyspace that has been made. */
+    /** Refuses a short name that is in use on another ring, and another profile for groups that have been made. */
     public CompletableFuture<Void> requireCompatible(Placement wanted) {
-        if (Placement.isOnBuilders(wanted.name())) {
-            throw new RequestRefused(
-                    RequestRefused.Kind.INVALID,
-                    "invalid-placement",
-                    "ring " + wanted.ring() + " only builds files, and keeps no tables: name another");
-        }
-        return settle().thenRun(() -> declared()
+        return settle().thenRun(() -> known.values().stream()
                 .filter(it -> it.name().equals(wanted.name())
                         ? it.cold() != wanted.cold()
                         : it.shortName().equals(wanted.shortName()) && !it.closed())
@@ -220,13 +194,12 @@ public final class PlacementRegistry {
         loaded = true;
     }
 
-    /** Of open ones with one short name, a configured one has it, or else the first by name. The rest count as closed. */
+    /** Of open ones with one short name, the first by name has it. The rest count as closed. */
     private Map<String, Placement> merge() {
-        Map<String, Placement> all = new LinkedHashMap<>(configured);
+        Map<String, Placement> all = new LinkedHashMap<>();
         stored.forEach((name, row) -> all.put(name, Placement.of(name, row.value())));
         Set<String> taken = new HashSet<>();
         all.replaceAll((name, it) -> it.closed() || taken.add(it.shortName()) ? it : it.close());
-        noticed.forEach(name -> all.putIfAbsent(name, Placement.unrecorded(name)));
         return new TreeMap<>(all);
     }
 }

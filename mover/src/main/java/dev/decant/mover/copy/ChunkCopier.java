@@ -1,6 +1,6 @@
 package dev.decant.mover.copy;
 
-import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.mover.pacing.Chunk;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import java.util.concurrent.CompletableFuture;
@@ -14,5 +14,5 @@ public interface ChunkCopier {
     boolean copies();
 
     /** Covers the start of the range, about {@code reach} bytes of it. */
-    CompletableFuture<BulkTransfer.Chunk> next(HashRange rest, long reach, WorkPriority priority);
+    CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority);
 }

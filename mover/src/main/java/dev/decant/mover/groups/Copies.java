@@ -124,7 +124,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
     }
 
     /** From each of a site's replicas that answers, for each copy that was live there and is not. */
-    CompletableFuture<Void> carryFromOldCopies(String table, TableIncarnation incarnation, String site) {
+    public CompletableFuture<Void> carryFromOldCopies(String table, TableIncarnation incarnation, String site) {
         Optional<Storage> keeper = incarnation.lastSwitchIn(site);
         List<Storage> old = incarnation.everLive(List.of(site)).stream()
                 .filter(it ->
@@ -189,11 +189,11 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 .toList();
     }
 
-    static List<Storage> live(TableIncarnation incarnation, String site) {
+    public static List<Storage> live(TableIncarnation incarnation, String site) {
         return incarnation.orMaybeServed(incarnation.viewIn(site).live());
     }
 
-    static CompletableFuture<Void> forEachShard(Storage storage, Function<Shard, CompletableFuture<?>> work) {
+    public static CompletableFuture<Void> forEachShard(Storage storage, Function<Shard, CompletableFuture<?>> work) {
         return Async.forEach(Shard.allOf(storage), SHARDS_AT_ONCE, work);
     }
 }

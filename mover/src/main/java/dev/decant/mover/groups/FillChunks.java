@@ -2,8 +2,8 @@ package dev.decant.mover.groups;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.ChunkCopier;
+import dev.decant.mover.pacing.Chunk;
 import dev.decant.protocol.move.RangePass;
-import dev.decant.protocol.port.BulkTransfer.Chunk;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.support.Async;

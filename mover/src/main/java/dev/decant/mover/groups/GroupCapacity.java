@@ -3,11 +3,9 @@ package dev.decant.mover.groups;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.protocol.port.BackgroundPolicy;
-import dev.decant.protocol.port.BulkTransfer;
+import dev.decant.protocol.port.Capacity;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.port.WorkPriority;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
@@ -28,8 +26,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-/** The sizes, disks and budgets of this site's nodes. Rows are moved by {@link Copies}, and not through this port. */
-public final class GroupCapacity implements BulkTransfer {
+/** Asks the nodes themselves. */
+public final class GroupCapacity implements Capacity {
     private static final int SHARDS_PER_CALL = 512;
     private static final int CALLS_AT_ONCE = 64;
 
@@ -44,18 +42,13 @@ public final class GroupCapacity implements BulkTransfer {
     }
 
     @Override
-    public boolean serves(String placement) {
-        return true;
-    }
-
-    @Override
-    public CompletableFuture<Footprint> footprint(Storage storage) {
+    public CompletableFuture<Long> size(Storage storage) {
         long[] bytes = {0};
         return Copies.forEachShard(
                         storage,
                         shard -> sizes.join(shard.group(), shard)
                                 .thenAccept(all -> bytes[0] += all.getOrDefault(shard, 0L)))
-                .thenApply(asked -> new Footprint(bytes[0], 0));
+                .thenApply(asked -> bytes[0]);
     }
 
     private CompletableFuture<Map<Shard, Long>> sizesOf(long group, List<Shard> shards) {
@@ -90,7 +83,7 @@ public final class GroupCapacity implements BulkTransfer {
 
     /** The nodes that are away are taken to be like the others. */
     @Override
-    public CompletableFuture<BulkTransfer.Disk> disk(String placement) {
+    public CompletableFuture<Capacity.Disk> disk(String placement) {
         return MetadataReads.line(
                         (from, limit) -> store.metadata().read(PlacementRegistry.PARTITION, from, limit), placement)
                 .thenApply(row -> row.map(
@@ -101,7 +94,7 @@ public final class GroupCapacity implements BulkTransfer {
                         .thenCompose(groups -> disk(placement, ids, groups)));
     }
 
-    private CompletableFuture<BulkTransfer.Disk> disk(String placement, List<Long> ids, List<Group> groups) {
+    private CompletableFuture<Capacity.Disk> disk(String placement, List<Long> ids, List<Group> groups) {
         List<NodeRef> nodes = groups.stream()
                 .flatMap(it -> it.candidatesIn(site).stream())
                 .map(Holder::node)
@@ -113,7 +106,7 @@ public final class GroupCapacity implements BulkTransfer {
                     if (answers.isEmpty()) {
                         throw new Unavailable("any node of placement " + placement + " in " + site);
                     }
-                    return new BulkTransfer.Disk(
+                    return new Capacity.Disk(
                             answers.stream()
                                             .mapToLong(TransferCalls.Usage::usedBytes)
                                             .sum()
@@ -138,26 +131,5 @@ public final class GroupCapacity implements BulkTransfer {
                         .peers()
                         .call(node, call, request, store.limits().callTimeout())
                         .thenAccept(answer -> answers.accept(node, answer))));
-    }
-
-    @Override
-    public CompletableFuture<Chunk> load(Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
-        throw GroupRows.onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<Chunk> compare(
-            Storage from, Storage to, HashRange range, long bytes, WorkPriority priority) {
-        throw GroupRows.onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<Void> requireRoom(Storage storage, HashRange range, long bytes) {
-        throw GroupRows.onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<Void> admit(WorkPriority priority, Storage storage, long hash, long rows, long bytes) {
-        throw GroupRows.onlyOnCassandra();
     }
 }

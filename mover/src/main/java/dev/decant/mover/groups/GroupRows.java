@@ -6,14 +6,13 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
-import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import dev.decant.store.quorum.QuorumRows;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Clients' reads and writes. The rest of the port serves Cassandra's repairs and purges, which replicas that follow logs do without. */
+/** Clients' reads and writes, at the quorum of each shard's group. */
 public record GroupRows(QuorumRows rows) implements RowStore {
     @Override
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
@@ -33,44 +32,5 @@ public record GroupRows(QuorumRows rows) implements RowStore {
     @Override
     public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
         return rows.scan(storage, range, limit);
-    }
-
-    @Override
-    public CompletableFuture<RowPage> settle(Storage storage, HashRange range, int limit) {
-        throw onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<List<Row>> settle(ShardId shard, List<Long> hashes) {
-        throw onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<RowPage> settleAmongMost(Storage storage, HashRange range, int limit) {
-        throw onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<RowPage> gather(Storage storage, HashRange range, int limit) {
-        throw onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<RowPage> peek(Storage storage, HashRange range, int limit) {
-        throw onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
-        throw onlyOnCassandra();
-    }
-
-    @Override
-    public CompletableFuture<Void> purge(Storage storage, long micros) {
-        throw onlyOnCassandra();
-    }
-
-    static UnsupportedOperationException onlyOnCassandra() {
-        return new UnsupportedOperationException("only a ring of Cassandra is asked this");
     }
 }

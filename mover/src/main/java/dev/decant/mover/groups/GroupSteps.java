@@ -2,6 +2,7 @@ package dev.decant.mover.groups;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
+import dev.decant.mover.pacing.Chunk;
 import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
@@ -10,7 +11,6 @@ import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.StepWork;
-import dev.decant.protocol.port.BulkTransfer.Chunk;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;

@@ -214,7 +214,7 @@ public final class LostShards {
         return Copies.live(incarnation, settings.site());
     }
 
-    static List<TableIncarnation> readable(TableFacts facts) {
+    public static List<TableIncarnation> readable(TableFacts facts) {
         return Stream.concat(facts.current().stream(), facts.retained().flatMap(it -> it.retained().stream()))
                 .toList();
     }

@@ -49,7 +49,7 @@ public final class Replicas {
         return store;
     }
 
-    MarkReader marks() {
+    public MarkReader marks() {
         return marks;
     }
 

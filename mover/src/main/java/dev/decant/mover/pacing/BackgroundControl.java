@@ -194,7 +194,7 @@ public final class BackgroundControl {
 
     private CompletableFuture<?> tellNodes() {
         int share = current.nodeSharePercent().orElse(0L).intValue();
-        return ports.bulk()
+        return ports.capacity()
                 .follow(new BackgroundPolicy(
                         limitsStamp, share, ownHold().stamp(), heldFor().toMillis()))
                 .thenAccept(loads -> nodes = loads);

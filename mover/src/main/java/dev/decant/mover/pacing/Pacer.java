@@ -1,17 +1,14 @@
 package dev.decant.mover.pacing;
 
 import dev.decant.mover.config.Limits;
-import dev.decant.protocol.port.BulkTransfer.Chunk;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
-import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * Offers one kind of a mover's work to the storage nodes, which take it as fast as their budgets allow. So this only
@@ -39,11 +36,9 @@ public final class Pacer {
     private final LongSupplier least;
     private final LongSupplier most;
     private final ByteRateLimiter cap;
-    private final ByteRateLimiter withoutBudget;
     private final ConcurrencyLimiter copies;
     private final ConcurrencyLimiter checks;
     private final ConcurrencyLimiter small;
-    private final ConcurrencyLimiter asking;
     private int running;
     private double bytesBehind;
     private long reckonedAt;
@@ -66,12 +61,9 @@ public final class Pacer {
         this.least = least;
         this.most = most;
         this.cap = new ByteRateLimiter(ports.loop(), most);
-        this.withoutBudget =
-                new ByteRateLimiter(ports.loop(), () -> Math.max(least.getAsLong(), limits.plainRingBytesPerSecond()));
         this.copies = new ConcurrencyLimiter(limits::lanes);
         this.checks = new ConcurrencyLimiter(limits::lanes);
         this.small = new ConcurrencyLimiter(() -> SMALL_LANES_PER_LANE * limits.lanes());
-        this.asking = new ConcurrencyLimiter(limits::lanes);
     }
 
     /** Under a cap, a larger chunk would be a burst followed by a long wait. */
@@ -99,20 +91,6 @@ public final class Pacer {
         }));
     }
 
-    /** Done when work through CQL may begin on so many rows, the first of which has this hash. */
-    public CompletableFuture<Void> admit(Storage storage, long hash, long rows, long bytes) {
-        return awaitTurn(bytes).thenCompose(turn -> awaitRoom(priority, storage, hash, rows, bytes));
-    }
-
-    /** A node cannot tell statements from clients', so one replica is asked beforehand to pay for them. */
-    public CompletableFuture<Void> awaitRoom(WorkPriority as, Storage storage, long hash, long rows, long bytes) {
-        Supplier<CompletableFuture<Void>> atFixedRate = () -> withoutBudget.acquire(bytes);
-        return ports.bulk().serves(storage.placement())
-                ? asking.pass(() -> ports.bulk().admit(as, storage, hash, rows, bytes))
-                        .exceptionallyCompose(unanswered -> atFixedRate.get())
-                : atFixedRate.get();
-    }
-
     /** What holds the work back, in words for an operator. */
     public Optional<String> obstacle() {
         if (isHeld()) {
@@ -121,9 +99,7 @@ public final class Pacer {
         if (cap.hasWaiters()) {
             return Optional.of("its turn: the copy is throttled to an operator's greatest rate");
         }
-        return withoutBudget.hasWaiters()
-                ? Optional.of("its turn: the copy is throttled, as the ring's nodes keep no budget")
-                : control.busiestNode();
+        return control.busiestNode();
     }
 
     private boolean isHeld() {

@@ -5,7 +5,6 @@ import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.pacing.BackgroundControl;
-import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
@@ -91,11 +90,6 @@ public final class MoveReconciler {
             List<MoveTask> tasks = plan(job, facts).stream()
                     .filter(task -> !aside.contains(task.order().rank()))
                     .toList();
-            Optional<MoveTask> misled =
-                    tasks.stream().filter(PlacementGate::leadsToBuilders).findFirst();
-            if (misled.isPresent()) {
-                return work(job, misled.get(), owned, placements.divert(misled.get()));
-            }
             Optional<MoveTask> stray = tasks.stream().filter(this::isLeftBehind).findFirst();
             if (stray.isPresent()) {
                 return work(job, stray.get(), owned, tidyUp(stray.get()));
@@ -173,19 +167,12 @@ public final class MoveReconciler {
         if (task.action() instanceof NextAction.Confirm && task.step() == Step.MIRRORING) {
             // A creation has no queue.
             return task.order().kind() == Order.Kind.CREATION
-                    ? placements.pass(task, () -> mirror(task))
-                    : mirror(task);
+                    ? placements.pass(task, () -> steps.confirm(task, Step.MIRRORING))
+                    : steps.confirm(task, Step.MIRRORING);
         }
         return task.action() instanceof NextAction.ExpireSpared
                 ? steps.expireSpared(task)
                 : steps.confirm(task, task.step());
-    }
-
-    /** No write rests on the target alone before every site has confirmed this step, so each has its placement on record. */
-    private CompletableFuture<Void> mirror(MoveTask task) {
-        String placement = task.order().target().orElseThrow().placement();
-        return RepairWatermark.putOnRecord(ports, settings, placement)
-                .thenCompose(recorded -> steps.confirm(task, Step.MIRRORING));
     }
 
     /** A batch that has just lost its site has no driver for a moment, and its moves must not slip through meanwhile. */

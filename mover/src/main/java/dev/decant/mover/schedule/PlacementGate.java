@@ -1,7 +1,6 @@
 package dev.decant.mover.schedule;
 
 import dev.decant.mover.catalog.CatalogAccess;
-import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
@@ -23,14 +22,6 @@ import java.util.function.Supplier;
  * for orders. An order is written, and then a mover looks at the placement. So one sees the other.
  */
 record PlacementGate(ProtocolLoop loop, Settings settings, CatalogAccess catalogAccess, StepExecutor steps) {
-    /** An earlier version may have taken such an order any distance, so this is asked at every step. */
-    static boolean leadsToBuilders(MoveTask task) {
-        return task.facts().isDriven(task.order().rank())
-                && newHome(task.incarnation())
-                        .map(Storage::placement)
-                        .filter(Placement::isOnBuilders)
-                        .isPresent();
-    }
 
     /** Takes an order's first step, unless its placement is closed. */
     CompletableFuture<Void> pass(MoveTask task, Supplier<CompletableFuture<Void>> firstStep) {
@@ -41,7 +32,7 @@ record PlacementGate(ProtocolLoop loop, Settings settings, CatalogAccess catalog
     }
 
     /** Every site is asked first, since any may know of a promotion that this one does not. */
-    CompletableFuture<Void> divert(MoveTask task) {
+    private CompletableFuture<Void> divert(MoveTask task) {
         return catalogAccess
                 .catalog()
                 .settle(task.table())

@@ -13,14 +13,12 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** What operators do with batches, through any server. */
@@ -30,7 +28,6 @@ public final class BatchCommands {
     private final Catalog catalog;
     private final StorageSizer sizer;
     private final BatchStore batchStore;
-    private Supplier<CompletableFuture<Void>> pauseCheck = Async::done;
 
     public BatchCommands(Ports ports, Settings settings, Catalog catalog, StorageSizer sizer) {
         this.ports = ports;
@@ -93,22 +90,11 @@ public final class BatchCommands {
 
     /** A batch that is paused already gets a new wish too, which outranks a resume that is still on its way. */
     public CompletableFuture<MoveBatch> pause(String name) {
-        return pauseCheck
-                .get()
-                .thenCompose(readable ->
-                        steer(name, desired -> new DesiredState(desired.count() + (desired.isPause() ? 2 : 1))));
+        return steer(name, desired -> new DesiredState(desired.count() + (desired.isPause() ? 2 : 1)));
     }
 
     public CompletableFuture<MoveBatch> resume(String name) {
-        return pauseCheck
-                .get()
-                .thenCompose(readable ->
-                        steer(name, desired -> desired.isPause() ? new DesiredState(desired.count() + 1) : desired));
-    }
-
-    /** The check fails while a driver could not pass a pause or a resume on to the batch's moves. */
-    public void checkPausesWith(Supplier<CompletableFuture<Void>> check) {
-        pauseCheck = check;
+        return steer(name, desired -> desired.isPause() ? new DesiredState(desired.count() + 1) : desired);
     }
 
     /** Stops the moves that are not yet promoted. */

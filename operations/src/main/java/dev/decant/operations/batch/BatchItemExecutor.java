@@ -16,7 +16,6 @@ import dev.decant.protocol.catalog.Pauses;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import java.util.HashMap;
 import java.util.List;
@@ -114,9 +113,7 @@ final class BatchItemExecutor {
                                         : item));
             // It went on while the batch was steering it, and the next look will tell how.
             case "move-superseded" -> ended(item);
-            // The move has not been told, so the wish does not count as obeyed.
-            case "upgrade-in-progress" ->
-                CompletableFuture.failedFuture(new Unavailable(requireNonNull(refusal.getMessage())));
+
             default -> ended(item.refused(requireNonNull(refusal.getMessage())));
         };
     }

@@ -28,7 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Keeps a {@link BatchDriver} going for each unfinished batch of this site that falls to this mover. */
@@ -69,11 +68,6 @@ public final class BatchScheduler implements BatchGate {
                 settings,
                 catalogAccess,
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, facts -> {}));
-    }
-
-    /** See {@link MoveCommands#checkPausesWith}. */
-    public void checkPausesWith(Supplier<CompletableFuture<Void>> check) {
-        moves.checkPausesWith(check);
     }
 
     public List<PeriodicTask> routines() {

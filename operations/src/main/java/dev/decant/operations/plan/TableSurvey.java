@@ -2,7 +2,7 @@ package dev.decant.operations.plan;
 
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.port.Capacity.Disk;
 import dev.decant.protocol.row.Storage;
 import java.time.Duration;
 import java.util.List;

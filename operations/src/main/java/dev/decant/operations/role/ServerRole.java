@@ -1,6 +1,7 @@
 package dev.decant.operations.role;
 
 import dev.decant.mover.agreement.AgreementBoard;
+import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.catalog.BatchingMetadataStore;
@@ -12,9 +13,6 @@ import dev.decant.mover.groups.Replicas;
 import dev.decant.mover.groups.RivalCreations;
 import dev.decant.mover.groups.ShardReopener;
 import dev.decant.mover.pacing.BackgroundControl;
-import dev.decant.mover.repair.RepairRequests;
-import dev.decant.mover.repair.RepairWatermark;
-import dev.decant.mover.repair.SiteClock;
 import dev.decant.operations.batch.BatchCommands;
 import dev.decant.operations.plan.PlanCommands;
 import dev.decant.operations.plan.TableSurveyor;
@@ -28,18 +26,14 @@ import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
-import dev.decant.protocol.move.FirstDisks;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
-import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.catalog.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /** One run of an API server. It keeps no state but a cache of the catalog, held under a lease. */
 public final class ServerRole {
@@ -54,21 +48,12 @@ public final class ServerRole {
     private final List<PeriodicTask> routines = new ArrayList<>();
 
     private final PlacementRegistry placements;
-    private final Function<String, CompletableFuture<Double>> reopener;
+    private final ShardReopener reopener;
     private final PlanCommands plans;
     private final BatchCommands batches;
 
-    /** On Cassandra. */
-    public ServerRole(Ports ports, Settings settings) {
-        this(ports, settings, Optional.empty());
-    }
-
-    /** On Decant's own store, with the ports of {@link StorePorts}. */
+    /** @param ports those of {@link StorePorts} */
     public ServerRole(Ports ports, Settings settings, StoreClient client) {
-        this(ports, settings, Optional.of(client));
-    }
-
-    private ServerRole(Ports ports, Settings settings, Optional<StoreClient> client) {
         Limits limits = settings.limits();
         sites = settings.siteRegistry();
         routines.add(sites.routine(limits::serversSitePoll));
@@ -78,19 +63,15 @@ public final class ServerRole {
         // A catalog of its own, so that a client's request never queues behind an operator's listing.
         Catalog views = new Catalog(ports, limits);
         cache = new ViewCache(ports, settings.site(), views, limits);
-        client.map(it -> new RivalCreations(ports, settings, new Replicas(it))).ifPresent(rivals -> {
-            views.onLoad(rivals::notice);
-            catalogAccess.catalog().onLoad(rivals::notice);
-        });
+        Replicas replicas = new Replicas(client);
+        RivalCreations rivals = new RivalCreations(ports, settings, replicas);
+        views.onLoad(rivals::notice);
+        catalogAccess.catalog().onLoad(rivals::notice);
         // The fact might be a promotion, so the view from before it must not be served.
         catalogAccess.catalog().onUnreadable(cache::markStale);
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
         lease = new ServerLease(ports, settings, run, cache);
-        // A replica of Decant's own store that has lost rows does not answer before it has them again.
-        Documents.Wholeness wholeness = client.isPresent()
-                ? (table, storage) -> CompletableFuture.completedFuture(true)
-                : (table, storage) -> new FirstDisks(ports, table).areKept(storage);
-        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, wholeness, usage::count);
+        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);
@@ -98,22 +79,11 @@ public final class ServerRole {
 
         placements = settings.placements();
         routines.add(placements.routine());
-        if (client.isPresent()) {
-            reopener = new ShardReopener(new Replicas(client.get()), settings, catalogAccess.catalog())::reopen;
-            repairs = new RepairRequests(
-                    ports, settings, catalogAccess.catalog(), new AgreementBoard(ports, settings, client.get()));
-            routines.addAll(List.of(usage.routine(), cache.routine()));
-        } else {
-            // Cassandra refuses no shard.
-            reopener = table -> tables.describe(table).thenApply(exists -> 0.0);
-            SiteClock clock = new SiteClock(ports, settings);
-            repairs = new RepairRequests(ports, settings, catalogAccess.catalog(), clock);
-            routines.addAll(List.of(
-                    RepairWatermark.noticingPlacements(ports, settings),
-                    usage.routine(),
-                    cache.routine(),
-                    new PeriodicTask(ports, limits::lately, () -> isReady() ? clock.watchAsServer() : Async.done())));
-        }
+
+        reopener = new ShardReopener(replicas, settings, catalogAccess.catalog());
+        repairs = new RepairRequests(
+                ports, settings, catalogAccess.catalog(), new AgreementBoard(ports, settings, client));
+        routines.addAll(List.of(usage.routine(), cache.routine()));
 
         StorageSizer sizer = new StorageSizer(ports, limits, placements);
         plans = new PlanCommands(
@@ -182,6 +152,6 @@ public final class ServerRole {
 
     /** See {@link ShardReopener#reopen}. */
     public CompletableFuture<Double> reopen(String table) {
-        return reopener.apply(table);
+        return reopener.reopen(table);
     }
 }

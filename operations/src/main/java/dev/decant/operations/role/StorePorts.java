@@ -2,12 +2,11 @@ package dev.decant.operations.role;
 
 import dev.decant.mover.groups.GroupCapacity;
 import dev.decant.mover.groups.GroupRows;
-import dev.decant.mover.groups.NoChangeLog;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WakeupChannel;
 import dev.decant.store.catalog.StoreClient;
 
-/** A server's or a mover's ports on Decant's own store. */
+/** A server's or a mover's ports . */
 public final class StorePorts {
     private StorePorts() {}
 
@@ -17,7 +16,6 @@ public final class StorePorts {
                 store.metadata(),
                 new GroupRows(store.rows()),
                 new GroupCapacity(store),
-                new NoChangeLog(),
                 wakeup,
                 store.events());
     }

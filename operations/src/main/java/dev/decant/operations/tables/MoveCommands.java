@@ -2,7 +2,6 @@ package dev.decant.operations.tables;
 
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.catalog.CatalogIndexes;
-import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Fact;
@@ -27,7 +26,6 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
@@ -40,7 +38,6 @@ public final class MoveCommands {
     private final TableCommandQueue commandQueue;
     private final StatusReporter statuses;
     private final Settings settings;
-    private Supplier<CompletableFuture<Void>> pauseCheck = Async::done;
 
     public MoveCommands(Ports ports, Settings settings, CatalogAccess catalogAccess, TableCommandQueue commandQueue) {
         this.ports = ports;
@@ -146,11 +143,7 @@ public final class MoveCommands {
                         return statuses.ofMove(facts, incarnation.latestMove(settings.sites()));
                     }
                     if (!StatusReporter.isUndoable(facts, move, back)) {
-                        throw conflict(
-                                "old-copy-expired",
-                                Placement.isOnBuilders(back.placement())
-                                        ? "no table goes back to the builders; start a new move instead"
-                                        : "the old copy has expired; start a new move instead");
+                        throw conflict("old-copy-expired", "the old copy has expired; start a new move instead");
                     }
                     if (StatusReporter.mayBeLateRepeat(incarnation, move, back, onlyOnce)) {
                         throw conflict(
@@ -235,11 +228,6 @@ public final class MoveCommands {
 
     public CompletableFuture<MoveStatus> changePauses(String table, String id, Function<Pauses, List<Fact>> change) {
         return steer(table, id, move -> change.apply(move.pauses()));
-    }
-
-    /** The check fails while some process could not read a pause or a resume, and so would stop serving its table. */
-    public void checkPausesWith(Supplier<CompletableFuture<Void>> check) {
-        pauseCheck = check;
     }
 
     /** The latest first: those in that state and batch, of tables with that prefix, from an earlier page's {@code next} or "". */
@@ -329,9 +317,7 @@ public final class MoveCommands {
                     if (more.isEmpty()) {
                         return statuses.ofMove(facts, move);
                     }
-                    return (more.stream().anyMatch(Pauses::isPauseOrResume) ? pauseCheck.get() : Async.done())
-                            .thenCompose(readable -> commandQueue.record(facts, more))
-                            .thenApply(after -> plainStatus(after, move.rank()));
+                    return commandQueue.record(facts, more).thenApply(after -> plainStatus(after, move.rank()));
                 }));
     }
 

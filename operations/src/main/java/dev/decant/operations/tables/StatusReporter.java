@@ -1,6 +1,5 @@
 package dev.decant.operations.tables;
 
-import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints;
 import dev.decant.mover.copy.Checkpoints.Prefill;
@@ -116,8 +115,6 @@ final class StatusReporter {
         return facts.current()
                 .filter(incarnation ->
                         incarnation.number() == move.rank().incarnation() && !incarnation.hasExpired(from))
-                .filter(incarnation -> !Placement.isOnBuilders(from.placement())
-                        || incarnation.primary().equals(Optional.of(from)))
                 .isPresent();
     }
 

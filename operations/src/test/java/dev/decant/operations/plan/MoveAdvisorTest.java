@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.port.Capacity.Disk;
 import dev.decant.protocol.row.Storage;
 import java.time.Duration;
 import java.util.ArrayList;

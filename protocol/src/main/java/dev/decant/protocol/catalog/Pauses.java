@@ -40,10 +40,6 @@ public record Pauses(OrderRank rank, List<String> standing, int wish) {
         return "batch-" + wish;
     }
 
-    public static boolean isPauseOrResume(Fact fact) {
-        return fact instanceof Fact.Paused || fact instanceof Fact.Resumed || fact instanceof Fact.SteeredByBatch;
-    }
-
     public boolean isPaused() {
         return !standing.isEmpty();
     }

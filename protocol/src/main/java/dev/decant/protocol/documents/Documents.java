@@ -51,17 +51,11 @@ public final class Documents {
     /** The version of a write that has yet to be stored, and the one incarnation of the table that it is good for. */
     public record Reservation(TableRef table, Key key, Version version) {}
 
-    /** Whether a storage that answers in this site still has every write that it acknowledged here. */
-    public interface Wholeness {
-        CompletableFuture<Boolean> of(String table, Storage storage);
-    }
-
     private final Ports ports;
     private final ProtocolLimits limits;
     private final Catalog catalog;
     private final SiteRegistry sites;
     private final LeaseGuard guard;
-    private final Wholeness wholeness;
 
     public Documents(
             Ports ports,
@@ -70,13 +64,11 @@ public final class Documents {
             ServerLease lease,
             ViewCache cache,
             SiteRegistry sites,
-            Wholeness wholeness,
             RequestListener listener) {
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
         this.sites = sites;
-        this.wholeness = wholeness;
         this.guard = new LeaseGuard(lease, cache, listener, limits, ports.events());
     }
 
@@ -157,8 +149,7 @@ public final class Documents {
                     .thenCompose(answered -> scanWithoutLease(this::retained, found, range, limit))
                     .exceptionallyCompose(
                             failure -> !mirrors.isEmpty() && Async.cause(failure) instanceof Unavailable cause
-                                    ? requireWhole(found, last.primary().orElseThrow(), cause)
-                                            .thenCompose(whole -> scanDeletedPrimary(found, range, limit))
+                                    ? scanWithoutMirrors(found, range, limit, cause)
                                     : CompletableFuture.failedFuture(failure));
         });
     }
@@ -174,17 +165,17 @@ public final class Documents {
                 limit);
     }
 
-    /** Every write went to the primary, so it has them all unless it has lost disks. A retired site's may have reached only a mirror. */
-    private CompletableFuture<Void> requireWhole(TableRef table, Storage primary, Unavailable cause) {
-        return wholeness.of(table.name(), primary).thenAccept(isWhole -> {
-            if (!isWhole || !sites.facts().retired().isEmpty()) {
-                throw new Unavailable(
-                        "a copy of the deleted table does not answer, and its retention waits for that. Its mirror may have writes"
-                                + " that its primary has lost: to do without those, scan with primaryOnly=true, or export with --primary-only ("
-                                + cause.getMessage() + ")",
-                        cause);
-            }
-        });
+    /** Every write went to the primary. Only a retired site's may have reached a mirror alone. */
+    private CompletableFuture<Scanned> scanWithoutMirrors(
+            TableRef table, HashRange range, int limit, Unavailable cause) {
+        if (!sites.facts().retired().isEmpty()) {
+            throw new Unavailable(
+                    "a copy of the deleted table does not answer, and its retention waits for that. Its mirror may have writes"
+                            + " that its primary has lost: to do without those, scan with primaryOnly=true, or export with --primary-only ("
+                            + cause.getMessage() + ")",
+                    cause);
+        }
+        return scanDeletedPrimary(table, range, limit);
     }
 
     private CompletableFuture<Scanned> scanWithoutLease(

@@ -21,11 +21,6 @@ public interface StepWork {
     /** The last look before this site's clients depend on the target alone. */
     CompletableFuture<Void> beforeSwitch(MoveTask task, TableIncarnation incarnation);
 
-    /** Whether this site's own facts will not do for the step's work. */
-    default boolean needsEverySitesFacts(Step step, TableIncarnation incarnation) {
-        return false;
-    }
-
     /** What holds the step's work back, in words for an operator. */
     Optional<String> obstacle(Step step);
 

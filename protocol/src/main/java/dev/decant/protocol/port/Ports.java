@@ -5,7 +5,6 @@ public record Ports(
         ProtocolLoop loop,
         MetadataStore metadata,
         RowStore rows,
-        BulkTransfer bulk,
-        ChangeLog changeLog,
+        Capacity capacity,
         WakeupChannel wakeup,
         EventListener events) {}

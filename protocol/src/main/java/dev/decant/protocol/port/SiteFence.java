@@ -1,9 +1,7 @@
 package dev.decant.protocol.port;
 
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Ends the store's replication between this site and others, for good. */
 public interface SiteFence {
@@ -14,13 +12,6 @@ public interface SiteFence {
      * Done or failed, it may also take effect in the sites that are not named.
      */
     CompletableFuture<Void> fence(Collection<String> sites);
-
-    /**
-     * Tells who is retired to a ring none of whose nodes in this site can prove its disk. It hears no other site until then.
-     *
-     * @param retired asked only if there is such a ring, and only after that has been seen
-     */
-    CompletableFuture<Void> vouch(Supplier<CompletableFuture<List<String>>> retired);
 
     /** Writes to another site's own partition, which works through this site's fence, but not through that site's. */
     CompletableFuture<Void> writeTo(String site, MetadataPartition partition, MetadataRow row);

@@ -1,15 +1,13 @@
 package dev.decant.protocol.row;
 
 /**
- * A placement's full name, {@code archive@ring2}, which says where its rows lie: in the keyspace of that short name, on
+ * A placement's full name, {@code archive@ring2}, which says where its rows lie: in the groups of that short name, on
  * that ring. Storages hold the full name and the ports take it, so no record that can change stands between a storage
  * and its rows. On a ring of the same name, {@code hot@hot} is written {@code hot}.
  *
  * <p>Operators use the short name. Two placements can come to share one, if both were added at once.
  */
 public record PlacementName(String shortName, String ring) {
-    /** The ring of the machines that only build files, and its placement. It may have a single node in a site. */
-    public static final String BUILDERS = "builder";
 
     public static PlacementName parse(String fullName) {
         int at = fullName.indexOf('@');

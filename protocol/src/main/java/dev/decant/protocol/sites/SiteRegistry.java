@@ -116,16 +116,6 @@ public final class SiteRegistry {
                 });
     }
 
-    /** Read anew. Not while a retirement is under way: its fence may have been on disks that are gone. */
-    public CompletableFuture<List<String>> retiredNow() {
-        return refresh().thenApply(read -> {
-            if (!known.awaited().isEmpty()) {
-                throw new Unavailable("the retirement of " + known.leaving() + " to end");
-            }
-            return known.retired();
-        });
-    }
-
     private void learn(List<MetadataRow> rows) {
         known = known.with(rows.stream().map(SiteFact::of).toList());
         List<String> retired = known.retired();

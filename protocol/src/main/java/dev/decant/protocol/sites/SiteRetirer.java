@@ -37,8 +37,7 @@ public record SiteRetirer(SiteRegistry sites, SiteFence fence, EventListener eve
     /** For ever, since all of this site's nodes in a ring may lose their disks, and then wait for a retired site. */
     public CompletableFuture<?> keepFenced() {
         List<String> retired = sites.facts().retired();
-        return CompletableFuture.allOf(
-                retired.isEmpty() ? Async.done() : fence.fence(retired), fence.vouch(sites::retiredNow));
+        return retired.isEmpty() ? Async.done() : fence.fence(retired);
     }
 
     /**

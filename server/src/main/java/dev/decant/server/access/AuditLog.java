@@ -9,7 +9,6 @@ import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.server.json.Json;
 import java.time.Duration;
@@ -17,9 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -37,7 +34,6 @@ public final class AuditLog {
     private static final long END_OF_TIME = 9_999_999_999_999L;
     private static final int TIME_DIGITS = 13;
     private static final int PAGE_LINES = 256;
-    private static final int TABLES_AT_ONCE = 32;
     private static final MetadataPartition WEEKS = MetadataPartition.everywhere("audit/weeks");
 
     /** An entry without a status was begun, and nobody knows how it ended. */
@@ -61,7 +57,6 @@ public final class AuditLog {
     private final BatchingDelay batchingDelay = new BatchingDelay(Limits.STANDARD::serversBatchDelay);
     private final ProtocolLoop loop;
     private final MetadataStore metadata;
-    private int rounds;
 
     public AuditLog(ProtocolLoop loop, MetadataStore metadata) {
         this.loop = loop;
@@ -99,48 +94,6 @@ public final class AuditLog {
             return gather(weeks.headSet(newest, true).descendingIterator(), from, limit + 1, new ArrayList<>())
                     .thenApply(lines -> page(lines, limit));
         });
-    }
-
-    /**
-     * Brings every site what a cut may have kept from it: all from last week on, and one earlier week after another, for
-     * a longer cut or a clock that is behind.
-     */
-    public CompletableFuture<Void> settle() {
-        return weeks((first, lines) -> metadata.settle(WEEKS, first, lines)).thenCompose(weeks -> {
-            long lastWeek = thisWeek() - 1;
-            weeks.addAll(List.of(lastWeek, lastWeek + 1));
-            List<Long> due = new ArrayList<>(weeks.tailSet(lastWeek));
-            List<Long> earlier = List.copyOf(weeks.headSet(lastWeek, false).descendingSet());
-            if (!earlier.isEmpty()) {
-                due.add(earlier.get(Math.floorMod(rounds++, earlier.size())));
-            }
-            return Async.forEach(due, 1, this::settleWeek);
-        });
-    }
-
-    private CompletableFuture<Void> settleWeek(long week) {
-        return MetadataReads.walk(
-                (first, lines) -> metadata.settle(partitionOf(week), first, lines),
-                "",
-                PAGE_LINES,
-                page -> settleTablesOf(page).thenApply(settled -> true));
-    }
-
-    private CompletableFuture<Void> settleTablesOf(List<MetadataRow> page) {
-        Map<String, List<String>> keysByTable = new TreeMap<>();
-        page.forEach(line -> Json.readStored(line.value(), Entry.class)
-                .map(Entry::table)
-                .ifPresent(table -> keysByTable
-                        .computeIfAbsent(table, first -> new ArrayList<>())
-                        .add(line.key())));
-        // Twice as many, since a write that failed may have reached only the table's partition.
-        return Async.forEach(
-                List.copyOf(keysByTable.entrySet()),
-                TABLES_AT_ONCE,
-                table -> metadata.settle(
-                        partitionOf(table.getKey()),
-                        table.getValue().get(0),
-                        2 * table.getValue().size()));
     }
 
     private static CompletableFuture<NavigableSet<Long>> weeks(MetadataReads.Pages pages) {

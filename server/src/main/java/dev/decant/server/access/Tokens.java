@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -47,14 +46,12 @@ public final class Tokens {
     private static final long REVOKED = 2;
     private static final int PAGE_LINES = 2 * MOST;
     private static final int ERASURES_AT_ONCE = 256;
-    private static final int RESENT_AT_ONCE = 64;
     private static final int ID_DIGITS = 12;
     private static final String MARK = "decant_";
     private static final Pattern FORM = Pattern.compile(MARK + "[A-Za-z0-9_-]{43}");
     private static final Duration BETWEEN_READS = Duration.ofMillis(50);
     private static final Duration READ_AGAIN_AFTER = Duration.ofSeconds(1);
     private static final Duration TRUSTED_FOR = Duration.ofSeconds(10);
-    private static final Duration RESEND_EVERY = Duration.ofSeconds(30);
     private static final Duration LISTED_AFTER_EXPIRY = Duration.ofDays(30);
     private static final Optional<Grant> BOOTSTRAP = Optional.of(new Grant("bootstrap", Role.OPERATOR, ""));
 
@@ -79,7 +76,6 @@ public final class Tokens {
 
     private Map<String, Token> byDigest = Map.of();
     private long readAt;
-    private long nextResendAt;
     private boolean reading;
     private boolean packing;
     private Set<CompletableFuture<Void>> waiting = new LinkedHashSet<>();
@@ -102,7 +98,6 @@ public final class Tokens {
             BooleanSupplier bootstrapStands) {
         this.bootstrapStands = bootstrapStands;
         this.loop = loop;
-        this.nextResendAt = loop.nanos();
         this.metadata = metadata;
         this.random = random;
         this.bootstrapDigest = bootstrapSha256 == null ? null : HexFormat.of().parseHex(bootstrapSha256);
@@ -236,7 +231,7 @@ public final class Tokens {
                         .orElse(completedFuture(Optional.empty())));
     }
 
-    /** It does not leave the other sites to replication, which may lose the write. */
+    /** It settles the line, so as to tell the operator whether every site has it. */
     private CompletableFuture<Revoked> revoke(String digest, Token revoked) {
         return store(digest, REVOKED, revoked)
                 .thenCompose(stored -> readSoon())
@@ -255,42 +250,6 @@ public final class Tokens {
         return MetadataReads.all((from, limit) -> metadata.settle(PARTITION, from, limit), PAGE_LINES)
                 .handle((lines, failure) -> failure == null)
                 .thenCompose(everywhere -> readSoon().thenApply(read -> everywhere));
-    }
-
-    /**
-     * For while most replicas are out of reach, so that nothing can be settled. Writes this site's lines again as they are, which
-     * brings them to the sites that can be reached and have missed them.
-     */
-    public CompletableFuture<Void> resend() {
-        if (loop.nanos() - nextResendAt < 0) {
-            return Async.done();
-        }
-        nextResendAt = loop.nanos() + RESEND_EVERY.toNanos();
-        return resendAll(PARTITION, this::resend)
-                .thenCompose(resent ->
-                        resendAll(FirstToken.PARTITION, line -> metadata.write(FirstToken.PARTITION, List.of(line))));
-    }
-
-    private CompletableFuture<Void> resendAll(
-            MetadataPartition partition, Function<MetadataRow, CompletableFuture<Void>> write) {
-        return MetadataReads.walk(
-                (from, limit) -> metadata.read(partition, from, limit),
-                "",
-                RESENT_AT_ONCE,
-                page -> Async.map(page, write).thenApply(written -> true));
-    }
-
-    private CompletableFuture<Void> resend(MetadataRow line) {
-        Optional<Instant> expiry = line.stamp() == REVOKED
-                ? Optional.empty()
-                : Json.readStored(line.value(), Token.class).map(Token::expiresAt);
-        if (expiry.isEmpty()) {
-            return metadata.write(PARTITION, List.of(line));
-        }
-        Duration left = Duration.between(now(), expiry.get());
-        return left.isNegative()
-                ? Async.done()
-                : metadata.write(PARTITION.keptFor(left.plus(LISTED_AFTER_EXPIRY)), List.of(line));
     }
 
     /** An expired token makes room in the end. A revocation stays, or a storage node's clock could end it before the issue. */

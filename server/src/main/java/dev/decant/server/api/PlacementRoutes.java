@@ -7,7 +7,7 @@ import dev.decant.mover.config.Placement.Profile;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.operations.plan.PlanCommands;
 import dev.decant.operations.plan.TableSurvey;
-import dev.decant.protocol.port.BulkTransfer.Disk;
+import dev.decant.protocol.port.Capacity.Disk;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;

@@ -1,6 +1,6 @@
 package dev.decant.server.api;
 
-import dev.decant.mover.repair.RepairRequests;
+import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;

@@ -1,8 +1,8 @@
 package dev.decant.server.api;
 
+import dev.decant.mover.agreement.RepairRequests;
+import dev.decant.mover.agreement.RepairWatermark;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.repair.RepairRequests;
-import dev.decant.mover.repair.RepairWatermark;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.access.Role;

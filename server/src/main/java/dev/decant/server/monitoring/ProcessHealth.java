@@ -21,9 +21,6 @@ public final class ProcessHealth {
     static final Duration EVERY = Duration.ofSeconds(5);
     static final MetadataPartition PARTITION = MetadataPartition.ofSite("pulse").keptFor(Duration.ofMinutes(10));
 
-    /** How the key of a report ends. Those of 8daf97dd name no format. */
-    static final String FORMAT = "/format-3";
-
     public record Who(String name, String role, String url) {
         public Who {
             Objects.requireNonNull(name);
@@ -69,7 +66,7 @@ public final class ProcessHealth {
         this.copiedBytes = copiedBytes;
         this.beats = new PeriodicTask(ports, () -> EVERY, this::beat);
         this.run = who.name() + "/"
-                + HexFormat.of().toHexDigits(ports.loop().random().nextInt()) + FORMAT;
+                + HexFormat.of().toHexDigits(ports.loop().random().nextInt());
         this.lastAt = ports.loop().nanos();
         FunctionCounter.builder("decant.copied.bytes", copiedBytes, LongSupplier::getAsLong)
                 .description("Logical bytes that this process has copied for moves")

@@ -3,7 +3,7 @@ package dev.decant.server.monitoring;
 import static java.util.function.BinaryOperator.minBy;
 import static java.util.stream.Collectors.toMap;
 
-import dev.decant.mover.repair.RepairWatermark;
+import dev.decant.mover.agreement.RepairWatermark;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.monitoring.SiteReports.Disk;

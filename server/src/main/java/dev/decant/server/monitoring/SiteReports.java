@@ -11,12 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -66,7 +64,6 @@ public final class SiteReports {
     private final Supplier<Collection<String>> placements;
     private Map<String, Sighting> sightings = Map.of();
     private long lookedAt;
-    private List<String> oldNames = List.of();
 
     public SiteReports(Ports ports, Settings settings, Supplier<Collection<String>> placements) {
         this.ports = ports;
@@ -115,11 +112,6 @@ public final class SiteReports {
         });
     }
 
-    /** Fails while a server or a mover of the last release is known to run, in any site. */
-    public CompletableFuture<Void> requireUpgraded() {
-        return read().thenCompose(reports -> new OldProcesses(ports, settings).requireNoneIn(reports.keySet()));
-    }
-
     /** For a mover to call regularly. It writes only if no mover that is heard from comes before it by name. */
     public CompletableFuture<Void> publish(List<Process> processes) {
         boolean anotherDoes = processes.stream()
@@ -127,10 +119,7 @@ public final class SiteReports {
                         it.ready() && "mover".equals(it.role()) && it.name().compareTo(settings.name()) < 0);
         return anotherDoes
                 ? Async.done()
-                : new OldProcesses(ports, settings)
-                        .publish(oldNames)
-                        .thenCompose(published -> disks())
-                        .thenCompose(disks -> write(processes, disks))
+                : disks().thenCompose(disks -> write(processes, disks))
                         .thenCompose(written -> read())
                         .thenCompose(all -> history().add(all.values()));
     }
@@ -151,14 +140,10 @@ public final class SiteReports {
                 .thenApply(lines -> {
                     Map<String, Sighting> seen = new HashMap<>();
                     Map<String, Process> byName = new TreeMap<>();
-                    Set<String> upgraded = new HashSet<>();
                     for (MetadataRow line : lines) {
                         Json.readStored(line.value(), ProcessHealth.Beat.class).ifPresent(beat -> {
                             Sighting sighting = sight(line, beat);
                             seen.put(line.key(), sighting);
-                            if (line.key().endsWith(ProcessHealth.FORMAT)) {
-                                upgraded.add(beat.who().name());
-                            }
                             byName.merge(
                                     beat.who().name(),
                                     describe(beat, Duration.ofNanos(ports.loop().nanos() - sighting.nanos())),
@@ -166,9 +151,6 @@ public final class SiteReports {
                         });
                     }
                     sightings = seen;
-                    oldNames = byName.keySet().stream()
-                            .filter(name -> !upgraded.contains(name))
-                            .toList();
                     lookedAt = ports.loop().nanos();
                     return List.copyOf(byName.values());
                 });
@@ -201,13 +183,11 @@ public final class SiteReports {
                 weight * beat.moveMbPerSecond());
     }
 
-    /** Only a ring with the bulk service tells of its disks. */
     private CompletableFuture<List<Disk>> disks() {
-        List<String> served =
-                placements.get().stream().filter(ports.bulk()::serves).sorted().toList();
+        List<String> served = placements.get().stream().sorted().toList();
         return Async.map(
                         served,
-                        placement -> ports.bulk()
+                        placement -> ports.capacity()
                                 .disk(placement)
                                 .handle((disk, failure) -> Optional.ofNullable(disk)
                                         .map(it -> new Disk(

@@ -2,7 +2,7 @@ package dev.decant.sim.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.mover.repair.RepairRequests;
+import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;

@@ -11,7 +11,6 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
-import dev.decant.protocol.row.ShardId;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Machine;
@@ -36,7 +35,7 @@ record WatchedPorts(OwnStore store, Machine machine, SimulatedNetwork.Endpoint e
     private static final long REFUSAL_NANOS = 20_000_000;
 
     Ports ports() {
-        return new Ports(real.loop(), this, this, real.bulk(), real.changeLog(), real.wakeup(), real.events());
+        return new Ports(real.loop(), this, this, real.capacity(), real.wakeup(), real.events());
     }
 
     @Override
@@ -61,11 +60,6 @@ record WatchedPorts(OwnStore store, Machine machine, SimulatedNetwork.Endpoint e
     @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return play(Verb.SETTLE, partition.name(), () -> real.metadata().settle(partition, from, limit));
-    }
-
-    @Override
-    public CompletableFuture<List<MetadataRow>> settleAmongMost(MetadataPartition partition, String from, int limit) {
-        return play(Verb.MEND, partition.name(), () -> real.metadata().settleAmongMost(partition, from, limit));
     }
 
     @Override
@@ -96,41 +90,6 @@ record WatchedPorts(OwnStore store, Machine machine, SimulatedNetwork.Endpoint e
     @Override
     public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
         return play(Verb.SCAN, storage, () -> real.rows().scan(storage, range, limit));
-    }
-
-    @Override
-    public CompletableFuture<RowPage> settle(Storage storage, HashRange range, int limit) {
-        return real.rows().settle(storage, range, limit);
-    }
-
-    @Override
-    public CompletableFuture<RowPage> settleAmongMost(Storage storage, HashRange range, int limit) {
-        return real.rows().settleAmongMost(storage, range, limit);
-    }
-
-    @Override
-    public CompletableFuture<RowPage> gather(Storage storage, HashRange range, int limit) {
-        return real.rows().gather(storage, range, limit);
-    }
-
-    @Override
-    public CompletableFuture<RowPage> peek(Storage storage, HashRange range, int limit) {
-        return real.rows().peek(storage, range, limit);
-    }
-
-    @Override
-    public CompletableFuture<List<Row>> lookUp(ShardId shard, List<Long> hashes) {
-        return real.rows().lookUp(shard, hashes);
-    }
-
-    @Override
-    public CompletableFuture<List<Row>> settle(ShardId shard, List<Long> hashes) {
-        return real.rows().settle(shard, hashes);
-    }
-
-    @Override
-    public CompletableFuture<Void> purge(Storage storage, long micros) {
-        return real.rows().purge(storage, micros);
     }
 
     private CompletableFuture<Void> change(Call call, Supplier<CompletableFuture<Void>> make) {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundLimits;
-import dev.decant.mover.repair.RepairRequests;
 import dev.decant.operations.batch.InvalidPlan;
 import dev.decant.operations.batch.MoveBatch;
 import dev.decant.operations.batch.MoveBatch.Counts;
@@ -20,7 +20,6 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableStatus;
-import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
@@ -923,24 +922,6 @@ class BatchTest {
 
         assertThat(status(EAST).state()).isEqualTo(State.PAUSED);
         assertThat(pausedMoves()).isEqualTo(1);
-    }
-
-    @Test
-    void aDriverWritesNoPauseThatSomeProcessCouldNotRead() {
-        start(1);
-        apply(EAST, ONE_HELD);
-        awaitHeld("t0");
-        RequestRefused refusal = new RequestRefused(RequestRefused.Kind.CONFLICT, "upgrade-in-progress", "not yet");
-        deployment
-                .movers()
-                .forEach(it -> it.role().batches().checkPausesWith(() -> CompletableFuture.failedFuture(refusal)));
-        ask(EAST, server -> server.batches().pause("b"));
-        world.runFor(Duration.ofMinutes(1));
-        assertThat(pausedMoves()).isZero();
-        assertThat(status(EAST).progress().moves().moving()).isEqualTo(1);
-
-        deployment.movers().forEach(it -> it.role().batches().checkPausesWith(Async::done));
-        await(() -> pausedMoves() == 1);
     }
 
     private String awaitHeld(String name) {

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * A fence is a fact in the catalog. A node applies another site's rows only under a lease, which it renews by reading those
@@ -60,12 +59,6 @@ record LeasedFence(StoreClient store, CatalogStore catalog) implements SiteFence
                     }
                     return told.size() == nodes.size() ? Async.done() : leasesOver;
                 });
-    }
-
-    /** Nodes ask the catalog themselves, and never wait to be told. */
-    @Override
-    public CompletableFuture<Void> vouch(Supplier<CompletableFuture<List<String>>> retired) {
-        return Async.done();
     }
 
     @Override

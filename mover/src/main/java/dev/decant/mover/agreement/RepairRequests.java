@@ -1,4 +1,4 @@
-package dev.decant.mover.repair;
+package dev.decant.mover.agreement;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
@@ -80,13 +80,9 @@ public final class RepairRequests {
     private final Ports ports;
     private final Settings settings;
     private final Catalog catalog;
-    private final Agreement agreement;
+    private final AgreementBoard agreement;
 
-    public RepairRequests(Ports ports, Settings settings, Catalog catalog, SiteClock clock) {
-        this(ports, settings, catalog, new ClockAgreement(ports, settings, clock));
-    }
-
-    public RepairRequests(Ports ports, Settings settings, Catalog catalog, Agreement agreement) {
+    public RepairRequests(Ports ports, Settings settings, Catalog catalog, AgreementBoard agreement) {
         this.agreement = agreement;
         this.ports = ports;
         this.settings = settings;

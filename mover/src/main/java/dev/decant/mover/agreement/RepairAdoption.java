@@ -1,9 +1,9 @@
-package dev.decant.mover.repair;
+package dev.decant.mover.agreement;
 
+import dev.decant.mover.agreement.RepairRequests.Open;
+import dev.decant.mover.agreement.RepairRequests.State;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
-import dev.decant.mover.repair.RepairRequests.Open;
-import dev.decant.mover.repair.RepairRequests.State;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;

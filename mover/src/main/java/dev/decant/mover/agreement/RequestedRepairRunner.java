@@ -1,11 +1,11 @@
-package dev.decant.mover.repair;
+package dev.decant.mover.agreement;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.decant.mover.agreement.RepairRequests.Open;
+import dev.decant.mover.agreement.RepairRequests.State;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.membership.MoverMembership;
-import dev.decant.mover.repair.RepairRequests.Open;
-import dev.decant.mover.repair.RepairRequests.State;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;

@@ -1,8 +1,10 @@
-package dev.decant.mover.groups;
+package dev.decant.mover.agreement;
 
+import dev.decant.mover.agreement.RepairRequests.State;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.repair.RepairRequests.State;
+import dev.decant.mover.groups.Copies;
+import dev.decant.mover.groups.LostShards;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Event;

@@ -1,2 +1,0 @@
-/** Deleting a storage that every site has given up. */
-package dev.decant.mover.purge;

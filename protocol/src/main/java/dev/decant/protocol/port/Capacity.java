@@ -1,0 +1,20 @@
+package dev.decant.protocol.port;
+
+import dev.decant.protocol.row.Storage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The sizes, disks and budgets of this site's storage nodes. */
+public interface Capacity {
+
+    /** A placement's disks in this site, summed over its nodes, which hold so many copies of each row. */
+    record Disk(long usedBytes, long freeBytes, int copies) {}
+
+    /** The bytes of one copy, before compression. It costs the same for a storage of any size. */
+    CompletableFuture<Long> size(Storage storage);
+
+    /** Tells every storage node of this site that can be reached. */
+    CompletableFuture<List<NodeLoad>> follow(BackgroundPolicy policy);
+
+    CompletableFuture<Disk> disk(String placement);
+}
