@@ -119,10 +119,6 @@ public class WorkBudget {
         return spentNanos.get();
     }
 
-    public void countRequest() {
-        requestCount.increment();
-    }
-
     public void countRequests(int count) {
         requestCount.add(count);
     }

@@ -73,37 +73,9 @@ public interface ProtocolLimits {
         return 1 << 20;
     }
 
-    default int pageChanges() {
-        return 8192;
-    }
-
-    default int keysPerPush() {
-        return 2048;
-    }
-
-    /** A push spends most of its time on the way to other sites. */
-    default int pushesAtOnce() {
-        return 4;
-    }
-
     /** A table's old copies pile up while a fault stops purges, and a small one spends its time on round trips. */
     default int copiesAtOnce() {
         return 8;
-    }
-
-    /** The keys that one listing gathers before it visits them, so as not to visit them once for each replica. */
-    default int rememberedKeys() {
-        return 250_000;
-    }
-
-    /** How long to wait for a silent node's change log: about as long as it takes to read a table of that size instead. */
-    default Duration logPatience(long tableBytes) {
-        return Duration.ofSeconds(Math.min(90, tableBytes / (8 << 20)));
-    }
-
-    /** While a carry compares storages, it takes new marks in the target's logs so often. */
-    default Duration marksRenewedAfter() {
-        return Duration.ofSeconds(30);
     }
 
     /** How long a promotion tries to carry from a ring that fails, before it frees clients from it. */
@@ -129,10 +101,5 @@ public interface ProtocolLimits {
     /** How recently the destination must have answered in every site for a target to join the live set. */
     default Duration lately() {
         return Duration.ofSeconds(2);
-    }
-
-    /** A table smaller than this is verified so quickly that it has nothing to catch up with. */
-    default long smallTableBytes() {
-        return 2 * pageBytes();
     }
 }

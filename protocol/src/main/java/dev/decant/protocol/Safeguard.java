@@ -85,8 +85,6 @@ public enum Safeguard {
     READ_BOTH,
     /** What a read returns, it first gives to every live storage. {@code LiveSet} */
     READ_REPAIR,
-    /** Each site sweeps for itself. {@code RingSteps} */
-    SWEEP_EVERY_SITE,
     /** A step waits for every site's confirmation of the last. {@code MoveStateMachine} */
     EVERY_SITE_CONFIRMS,
     /** A change of the live set is confirmed only when no server can act on the old one. {@code StepExecutor} */
@@ -129,66 +127,16 @@ public enum Safeguard {
     PROMOTE_AGAIN,
     /** A deletion outranks every order of its table. {@code TableCommands} */
     DELETION_OUTRANKS,
-    /** The repair's cursor passes a key only once every site has it. {@code LogRepair} */
-    SETTLE_BEFORE_CURSOR,
-    /** The sites are said to agree only as far as every node's change log has been read. {@code NodeLogCursor} */
-    EVERY_LOG,
-    /** Where a change log has a gap, all that its node holds is repaired. {@code NodeLogCursor} */
-    REPAIR_GAPS,
-    /** Retained copies are repaired too, as a rollback counts on them. {@code FullRepair} */
-    REPAIR_RETAINED,
     /** A page that fails is asked for again at half the size. {@code AdaptivePageSize} */
     HALVE_PAGES,
-    /** Deletion markers are copied like documents. {@code KeyCopier} */
-    KEEP_DELETION_MARKERS,
-    /** What digests leave in doubt is read at quorum and written again. {@code RangeCopier} */
-    SWEEP_DOUBTS,
-    /** Rows that reached a node in a file count as changed. {@code MirrorSynchronizer}, {@code RowCarrier} */
-    SWEEP_FILES,
-    /** A sweep also gives the old storage what only the new one has. {@code KeyCopier} */
-    SWEEP_BOTH_WAYS,
-    /** If one replica cannot tell what changed, its whole shard counts as changed. {@code ChangeReader} */
-    EVERY_REPLICAS_LOG,
-    /** A site's earlier writes are in every site's source before any site sweeps. {@code MirrorSynchronizer} */
-    SETTLE_BEFORE_MIRRORING,
-    /** Its later ones are in every site's target before the move is consistent. {@code RingSteps} */
-    COMPARE_SITES,
-    /** A shard of the target is compared again if one of its replicas may have lost rows. {@code RowCarrier} */
-    TARGETS_LOGS,
-    /** A site carries once more before it promotes, and before it switches. {@code StepCarries} */
-    CARRY_BEFORE_PROMOTION,
-    /** At COPIED it pushes what it has carried, if its target may have lost rows. {@code StepCarries} */
-    PUSH_AFTER_LOSS,
     /** The old primary stays live in a site until that site has switched, whoever promoted. {@code TableIncarnation} */
     EACH_SITE_SWITCHES,
     /** No site switches before every site knows of the promotion. {@code StepExecutor} */
     SETTLE_BEFORE_SWITCH,
     /** The others make up for a site that was retired before it had compared the sites. {@code MoveStateMachine} */
     STAND_IN_FOR_RETIRED,
-    /** Every site carries from a storage, and says whether that is enough, before any purges it. {@code StepCarries} */
-    CARRY_BEFORE_PURGE,
-    /** And the first site to purge does so once more. {@code StepCarries} */
-    FIRST_TO_PURGE_CARRIES,
-    /** Unless every site vouches for its own writes, it first reads the storage at every replica. {@code StepCarries} */
-    GATHER_BEFORE_PURGE,
-    /** A site vouches only if its replicas have had their disks since the storage was made. {@code StepCarries} */
-    VOUCH_BY_DISKS,
-    /** And only once every site's target has those writes. {@code StepCarries} */
-    PUSH_BEFORE_VOUCHING,
-    /** A mirror that was never live is carried from too, if its source may have lost rows. {@code StepCarries} */
-    CARRY_FROM_UNUSED,
-    /** Unless every site's primary has kept its disks, a cancel carries from each single replica of its mirror. {@code CancelledMirror} */
-    CARRY_FROM_EACH_REPLICA,
-    /** A cancel's mirror is gathered if more than one site has done without a node of both storages. {@code StepCarries} */
-    ONE_SITE_WITHOUT_A_NODE,
-    /** A fill that may have lost its first marks with the source's disks stores none for those. {@code ProofStore} */
-    REFILL_PROVES_NOTHING,
     /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */
     SETTLE_BEFORE_PURGE,
-    /** A storage is purged once more, for writes that were on their way. {@code TwoPassPurger} */
-    PURGE_AGAIN,
-    /** A storage's own record says on which ring it lies. {@code Storage} */
-    STORAGE_NAMES_RING,
     /** A site counts until the store exchanges nothing with it. {@code SiteFacts} */
     FENCE_BEFORE_RETIRING,
     /** In any of the sites that remain. {@code SiteFacts} */

@@ -16,17 +16,12 @@ public interface Limits extends ProtocolLimits {
 
     // Pages
 
-    /** What one comparison by the bulk port covers. */
+    /** What one call to fill or to verify covers. */
     default long chunkBytes() {
         return 16 << 20;
     }
 
-    /** What one load covers. It makes a file for each set of replicas, or for each large shard. */
-    default long loadBytes() {
-        return 8 * chunkBytes();
-    }
-
-    /** What either covers before anything is known of a table's size. For most tables that is all. */
+    /** What it covers before anything is known of a table's size. For most tables that is all. */
     default long firstChunkBytes() {
         return Math.max(1, chunkBytes() / 8);
     }
@@ -41,16 +36,7 @@ public interface Limits extends ProtocolLimits {
         return 16;
     }
 
-    default int keysPerLookUp() {
-        return 100;
-    }
-
     // Pace
-
-    /** One mover's rate toward a ring whose nodes are not Decant's, and so keep no budget. */
-    default long plainRingBytesPerSecond() {
-        return 8 << 20;
-    }
 
     /** How often a mover reads operators' holds and limits. */
     default Duration holdPoll() {
@@ -158,15 +144,11 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofSeconds(15);
     }
 
-    default Duration secondPurgeAfter() {
-        return Duration.ofMinutes(10);
-    }
-
     default int scannedTablesPerSecond() {
         return 32;
     }
 
-    /** The rest between two scans of the whole catalog, and between two repairs of a ring without change logs. */
+    /** The rest between two scans of the whole catalog. */
     default Duration roundRest() {
         return Duration.ofSeconds(30);
     }
@@ -218,22 +200,9 @@ public interface Limits extends ProtocolLimits {
 
     // Repair
 
-    default long routineRepairBytesPerSecond() {
-        return 256 << 10;
-    }
-
-    default long urgentRepairBytesPerSecond() {
-        return 16 << 20;
-    }
-
-    /** How often the change logs are followed. A move settles what has come since, and rows are still in memory. */
+    /** How often each site passes a barrier on every group. */
     default Duration repairRound() {
         return Duration.ofSeconds(10);
-    }
-
-    /** A write is in three logs, and each mover that reads one of them settles it. So few movers share a ring. */
-    default int logsPerMover() {
-        return 16;
     }
 
     /** The rest between two slow repairs of all that a ring with change logs holds. */

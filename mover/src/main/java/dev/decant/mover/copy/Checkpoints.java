@@ -37,19 +37,8 @@ public final class Checkpoints {
 
     private final Ports ports;
     private final Settings settings;
-    private final Duration keep;
 
     public Checkpoints(Ports ports, Settings settings) {
-        this(ports, settings, KEEP);
-    }
-
-    /** They do not expire, so their job must {@link #erase} them. */
-    public static Checkpoints lasting(Ports ports, Settings settings) {
-        return new Checkpoints(ports, settings, Duration.ZERO);
-    }
-
-    private Checkpoints(Ports ports, Settings settings, Duration keep) {
-        this.keep = keep;
         this.ports = ports;
         this.settings = settings;
     }
@@ -77,10 +66,6 @@ public final class Checkpoints {
     CompletableFuture<Void> save(RangePass pass, Checkpoint at) {
         MetadataRow row = new MetadataRow(keyOf(pass, at.slices(), at.index()), stampOf(at.next()), encode(at));
         return ports.metadata().write(partitionOf(pass.job()), List.of(row));
-    }
-
-    public CompletableFuture<Void> erase(String job) {
-        return ports.metadata().erase(partitionOf(job), " ", "~", stampOf(Long.MAX_VALUE));
     }
 
     private static long stampOf(long next) {
@@ -146,6 +131,6 @@ public final class Checkpoints {
     }
 
     private MetadataPartition partitionOf(String job) {
-        return MetadataPartition.everywhere("checkpoints/" + job).keptFor(keep);
+        return MetadataPartition.everywhere("checkpoints/" + job).keptFor(KEEP);
     }
 }

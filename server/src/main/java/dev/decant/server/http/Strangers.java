@@ -48,12 +48,6 @@ public final class Strangers<C> {
         return takeInTurn(ofAddress -> ofAddress.iterator().next());
     }
 
-    /** Takes out the newest of one address after another. */
-    Optional<C> takeNewestInTurn() {
-        return takeInTurn(ofAddress ->
-                ofAddress.stream().skip(ofAddress.size() - 1L).findFirst().orElseThrow());
-    }
-
     private synchronized Optional<C> takeInTurn(Function<Set<C>, C> choice) {
         return byAddress.entrySet().stream().findFirst().map(first -> {
             InetAddress from = first.getKey();

@@ -69,26 +69,6 @@ record SmallLimits(
     }
 
     @Override
-    public int pageChanges() {
-        return pageRows;
-    }
-
-    @Override
-    public int keysPerPush() {
-        return pageRows;
-    }
-
-    @Override
-    public int rememberedKeys() {
-        return 2 * pageRows;
-    }
-
-    @Override
-    public Duration logPatience(long tableBytes) {
-        return ofMillis(10 * tableBytes);
-    }
-
-    @Override
     public Duration shortRound() {
         return ofMillis(100);
     }
