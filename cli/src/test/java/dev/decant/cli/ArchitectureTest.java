@@ -61,9 +61,9 @@ class ArchitectureTest {
 
     @ParameterizedTest(name = "in {0}: {1}")
     @CsvSource(delimiter = '|', textBlock = """
-            protocol   | row port support  catalog sites  lease documents move
+            protocol   | row port support catalog sites lease documents move
             store      | format port call quorum replica catalog transfer host
-            mover      | config capacity catalog membership pacing copy  groups agreement schedule
+            mover      | config capacity catalog membership pacing copy groups agreement schedule
             operations | plan tables batch role
             server     | json port access monitoring http api
             """)

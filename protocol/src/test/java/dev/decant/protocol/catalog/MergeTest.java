@@ -153,19 +153,6 @@ class MergeTest {
     }
 
     @Test
-    void aPurgeThatWasOvertakenBeforeAnySiteHadDoneItLeavesItsLastCarryToTheNextOrder() {
-        TableFacts overtaken = facts(exists, reached(first, PURGED), reached(second, DROPPED));
-        assertThat(overtaken.current().orElseThrow().toCarryFrom(SITES, MIRRORING))
-                .containsExactly(target(first), target(created));
-        assertThat(overtaken
-                        .with(confirmed(first, PURGED, "a"))
-                        .current()
-                        .orElseThrow()
-                        .toCarryFrom(SITES, MIRRORING))
-                .containsExactly(target(first));
-    }
-
-    @Test
     void aStorageIsListedUntilEverySiteHasPurgedIt() {
         TableFacts almost = facts(exists, reached(first, PURGED), confirmed(first, PURGED, "a"));
         assertThat(almost.current().orElseThrow().storages(SITES)).contains(target(created));

@@ -27,10 +27,8 @@ record SmallLimits(
         int movesAtOnce,
         Duration notificationPollBusy,
         Duration notificationPollIdle,
-        Duration secondPurgeAfter,
         Duration roundRest,
-        Duration repairRound,
-        int logsPerMover)
+        Duration repairRound)
         implements Limits {
 
     static SmallLimits draw(SeededRandom random, Duration lease, boolean isFair) {
@@ -52,10 +50,8 @@ record SmallLimits(
                 random.oneOf(1, real.movesAtOnce(), real.movesAtOnce(), real.movesAtOnce()),
                 eagerPolls ? real.notificationPollBusy() : ofMillis(150),
                 eagerPolls ? real.notificationPollIdle() : ofMillis(700),
-                ofSeconds(20),
                 ofSeconds(random.oneOf(10, 30)),
-                ofSeconds(random.oneOf(4, 15, 60)),
-                random.oneOf(2, real.logsPerMover()));
+                ofSeconds(random.oneOf(4, 15, 60)));
     }
 
     @Override

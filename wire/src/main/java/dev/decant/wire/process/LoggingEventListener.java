@@ -53,7 +53,7 @@ public final class LoggingEventListener implements EventListener {
         return switch (event) {
             case INVARIANT_BROKEN, CORRUPT_ROW, FACT_UNREADABLE, DISK_FAILED, REPLICA_SET_ASIDE, REPLICAS_DIFFERED ->
                 Level.ERROR;
-            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, BULK_FELL_BACK, ORDER_VOID -> Level.WARN;
+            case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID -> Level.WARN;
             case READ_REPAIRED, REQUEST_REPEATED, LOAD_OVERTAKEN, LOG_TRIMMED, FILE_BUILT_AGAIN -> Level.DEBUG;
             default -> Level.INFO;
         };
