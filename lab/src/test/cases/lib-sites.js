@@ -1,6 +1,6 @@
 // Shared by the cases about lost and retired sites, and their nodes' disks. Not a case itself.
 'use strict';
-const {fs, execFileSync, spawnSync, dir, cluster, of, east, sleep, decant, call, until, kill, listens, reboot, starting, start} = require('./lib'), {signal} = require('./lib-returning-node');
+const {fs, spawnSync, dir, cluster, of, east, sleep, decant, call, until, kill, listens, reboot, starting} = require('./lib'), {signal} = require('./lib-returning-node');
 
 const lose = site => Promise.all(cluster().processes.filter(p => p.site === site).map(kill));
 const stateOf = async (site, server = east) => (await call(server, 'GET', '/v1/sites')).json.sites?.find(it => it.name === site).state;
@@ -43,13 +43,6 @@ function keepDisk(node) {
   };
 }
 
-/** Starts a node again with its files on a disk of that size, in memory. Its logs are then capped at a 64th of that. */
-async function shrinkDisk(node, size) {
-  await kill(node);
-  execFileSync('sh', ['-c', 'mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o "size=$1" case "$0" && cp -a "$0.old/." "$0" && rm -r "$0.old"', node.dataDir, size]);
-  await start(node);
-}
-
 /** Starts dead nodes together, as each may need the others before it votes. `goOn` has an operator spare them the silent ones. */
 async function startAll(nodes, {goOn} = {}) {
   nodes.forEach(node => decant(...starting(node)));
@@ -74,4 +67,4 @@ function hasLogged(node, texts) {
 }
 const traceable = text => ({first: text, second: text});
 
-module.exports = {lose, stateOf, retire, interruptFence, replace, keepDisk, shrinkDisk, startAll, filesOf, hasLogged, traceable};
+module.exports = {lose, stateOf, retire, interruptFence, replace, keepDisk, startAll, filesOf, hasLogged, traceable};

@@ -4,12 +4,12 @@
 'use strict';
 const {fs, execFileSync, of, east, west, sleep, decant, range, say, noise, call, until, table, write, kill, reboot, start, promise, probe} = require('../lib');
 const {within, missing} = require('../lib-returning-node');
-const {shrinkDisk} = require('../lib-sites');
+const {shrink} = require('../lib-own-files');
 
 probe('a-cancel-frees-a-full-ring', async () => {
   const [full] = of('storage', west.site, 'cold'), [source] = of('storage', west.site, 'hot'), [mover] = of('mover', west.site);
   const path = await table('t', 'hot', 4), keys = range(3000).map(i => `k${i}`);
-  await shrinkDisk(full, '600m');
+  await shrink(full, 600);
   await write(path, 'put', keys, () => ({x: noise(10000)}), 100);
   await sleep(10);
   await kill(mover);

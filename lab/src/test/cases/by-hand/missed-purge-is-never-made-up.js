@@ -5,11 +5,12 @@
 'use strict';
 const {of, east, decant, must, range, say, noise, call, until, table, write, kill, starting, start, promise, probe} = require('../lib');
 const {log, within} = require('../lib-returning-node');
-const {shrinkDisk, filesOf} = require('../lib-sites');
+const {filesOf} = require('../lib-sites');
+const {shrink} = require('../lib-own-files');
 
 probe('missed-purge-is-never-made-up', async () => {
   const nodes = of('storage'), away = nodes[2], [mover] = of('mover'), replicaOf = file => file.name.split('/')[1].split('-')[0];
-  for (const node of nodes.slice(0, 2)) await shrinkDisk(node, '300m');
+  for (const node of nodes.slice(0, 2)) await shrink(node, 300);
   const path = await table('t', 'cold', 4), filler = await table('filler', 'cold', 16);
   const move = async (placement, shards) => {
     const {id} = (await call(east, 'POST', `${path}/moves`, {placement, shards, retain: '0s'})).json;

@@ -273,7 +273,10 @@ class SecureClusterIT {
 
     private static String clusterSeenBy(ClusterProcess node, String secret, WireCredentials.Tls tls) {
         StoreConfig config = new StoreConfig(
-                null, List.of(node.address() + ":" + Ring.INTERNODE_PORT), new WireCredentials(List.of(secret), tls));
+                null,
+                List.of(node.address() + ":" + Ring.INTERNODE_PORT),
+                new WireCredentials(List.of(secret), tls),
+                List.of());
         try (StoreAdmin admin = new StoreAdmin(config, node.site(), Duration.ofSeconds(10))) {
             return admin.cluster();
         }

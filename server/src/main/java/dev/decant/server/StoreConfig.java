@@ -1,5 +1,7 @@
 package dev.decant.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.decant.protocol.port.EventListener;
 import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.catalog.StoreClient;
@@ -17,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster the id that {@code decant init} printed. With it, the process takes no other cluster for its own
  * @param seeds {@code HOST:PORT} of a few nodes of its site, any of which tells where the catalog is
+ * @param retired sites from whose catalog it takes nothing, whatever its own remembers
  */
-public record StoreConfig(@Nullable String cluster, List<String> seeds, WireCredentials credentials) {
+public record StoreConfig(
+        @Nullable String cluster, List<String> seeds, WireCredentials credentials, List<String> retired) {
     public static final String CLUSTER_ID = "[0-9a-fA-F]{16}";
 
     public StoreConfig {
+        retired = requireNonNullElse(retired, List.of());
         Config.require(
                 cluster == null || cluster.matches(CLUSTER_ID),
                 "cluster must be the 16 digits that decant init printed");
@@ -35,8 +40,8 @@ public record StoreConfig(@Nullable String cluster, List<String> seeds, WireCred
 
     /** It asks nothing until it is used, and its sockets end with the loop. */
     public StoreClient open(NettyLoop loop, String site, Duration lease, EventListener events) {
-        StoreAccess access =
-                new StoreAccess(site, seeds, cluster == null ? 0 : HexFormat.fromHexDigitsToLong(cluster), lease);
+        StoreAccess access = new StoreAccess(
+                site, seeds, cluster == null ? 0 : HexFormat.fromHexDigitsToLong(cluster), lease, retired);
         return new StoreClient(loop, new WireNetwork(loop, credentials), events, access, StoreLimits.STANDARD);
     }
 }

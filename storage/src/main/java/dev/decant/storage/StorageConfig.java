@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param seeds the addresses of a few nodes of its site, which tell it where the catalog is
  * @param cluster the id that {@code decant init} printed, in hex. With it, the node takes no other cluster for its own
  * @param cacheMiB memory outside the heap, for the blocks and the write buffers of all its replicas together
+ * @param retired sites from which it takes nothing, whatever its disk remembers
  */
 public record StorageConfig(
         String name,
@@ -35,7 +36,8 @@ public record StorageConfig(
         String data,
         Duration lease,
         WireCredentials credentials,
-        Integer cacheMiB) {
+        Integer cacheMiB,
+        List<String> retired) {
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
     private static final String ADDRESS = ".+:[0-9]{1,5}";
     private static final int LEAST_CACHE_MIB = 32;
@@ -43,10 +45,12 @@ public record StorageConfig(
     public StorageConfig {
         rack = requireNonNullElse(rack, "");
         seeds = requireNonNullElse(seeds, List.of());
+        retired = requireNonNullElse(retired, List.of());
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
         cacheMiB = requireNonNullElse(cacheMiB, 256);
         require(name != null && name.matches(NAME), "give a name that matches " + NAME);
         require(site != null && site.matches(NAME), "give a site that matches " + NAME);
+        require(retired.stream().allMatch(it -> it != null && !it.equals(site)), "retired must name other sites");
         require(ring != null, "give the ring");
         require(address != null && address.matches(ADDRESS), "give address as HOST:PORT");
         require(http != null && http.matches(ADDRESS), "give http as HOST:PORT");
@@ -74,7 +78,7 @@ public record StorageConfig(
     }
 
     StoreAccess access() {
-        return new StoreAccess(site, seeds, cluster == null ? 0 : Long.parseUnsignedLong(cluster, 16), lease);
+        return new StoreAccess(site, seeds, cluster == null ? 0 : Long.parseUnsignedLong(cluster, 16), lease, retired);
     }
 
     private static void require(boolean holds, String otherwise) {

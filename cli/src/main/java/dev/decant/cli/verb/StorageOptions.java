@@ -62,7 +62,8 @@ final class StorageOptions {
                         Stream.concat(Stream.of(it.address()), it.seeds().stream())
                                 .distinct()
                                 .toList(),
-                        it.credentials()))
+                        it.credentials(),
+                        it.retired()))
                 .orElseGet(() -> config().store());
     }
 

@@ -39,6 +39,7 @@ public record StoreFiles(Topology topology, Credentials credentials) {
                         .flatMap(site -> seedsIn(site, node.name()).stream())
                         .toList());
         topology.cluster().ifPresent(id -> config.put("cluster", id));
+        config.put("retired", topology.retired());
         config.put("data", data.toString());
         config.put("lease", topology.lease());
         config.put("credentials", credentialsIn(launch.folder()));
@@ -54,7 +55,10 @@ public record StoreFiles(Topology topology, Credentials credentials) {
     /** @param folder holds the process's certificates */
     public StoreConfig accessOf(ServiceProcess service, Path folder) {
         return new StoreConfig(
-                topology.cluster().orElse(null), seedsIn(service.site(), service.name()), credentialsIn(folder));
+                topology.cluster().orElse(null),
+                seedsIn(service.site(), service.name()),
+                credentialsIn(folder),
+                topology.retired());
     }
 
     /** Adds what a server, a mover or a command shows to the nodes. */

@@ -45,6 +45,8 @@ class RenderTest {
         FoundingPlan plan = Json.read(Files.readAllBytes(mover.resolve(FoundingPlan.FILE)), FoundingPlan.class);
         assertThat(Config.read(mover.resolve("config.json")).store().cluster()).isEqualTo(ID);
         assertThat(node.cluster()).isEqualTo(ID);
+        assertThat(Config.read(mover.resolve("config.json")).store().retired()).containsExactly("lost");
+        assertThat(node.retired()).containsExactly("lost");
         assertThat(node.seeds()).containsExactlyInAnyOrder("10.0.0.1:7000", "10.0.0.2:7000", "10.0.0.3:7000");
         assertThat(plan.nodes())
                 .contains(node.node())

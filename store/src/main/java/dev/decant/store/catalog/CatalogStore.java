@@ -185,7 +185,16 @@ final class CatalogStore implements MetadataStore {
                 .thenCompose(ended -> readFences())
                 .thenApply(charter -> sides.stream()
                         .filter(it -> !charter.isFenced(it.site, site))
+                        .map(this::requireHeard)
                         .toList());
+    }
+
+    /** Without a fence the site still counts, so one that only the configuration shuts out is as one that is cut off. */
+    private Side requireHeard(Side side) {
+        if (charters.shutsOut(side.site)) {
+            throw new Unavailable("site " + side.site + ", which only the configuration lists as retired");
+        }
+        return side;
     }
 
     /** Merges the pages up to where the shortest ends, and gives each side what any of its replicas lacks. */

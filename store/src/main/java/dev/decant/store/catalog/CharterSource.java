@@ -33,6 +33,19 @@ public final class CharterSource {
         return known;
     }
 
+    /** By a fence, or by the configuration. That is never passed on, so a mistake in it can be undone. */
+    public boolean shutsOut(String site) {
+        return known.orElseThrow().isFenced(site, access.site())
+                || access.retired().contains(site);
+    }
+
+    /** Whether it is another site, and neither shuts the other out. */
+    public boolean isPartner(String site) {
+        return !site.equals(access.site())
+                && !shutsOut(site)
+                && !known.orElseThrow().isFenced(access.site(), site);
+    }
+
     public CompletableFuture<Charter> get() {
         if (known.isPresent()) {
             return CompletableFuture.completedFuture(known.get());

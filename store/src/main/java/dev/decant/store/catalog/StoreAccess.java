@@ -11,5 +11,10 @@ import java.util.List;
  *     of every site, so that a site that has lost all of its disks finds its cluster again
  * @param cluster the id that {@code decant init} made, or 0 to take that of the first seed which has one
  * @param lease the longest of this site's servers and nodes
+ * @param retired sites from which it takes nothing, even if the catalog's disks have all gone back to before their fence
  */
-public record StoreAccess(String site, List<String> seeds, long cluster, Duration lease) {}
+public record StoreAccess(String site, List<String> seeds, long cluster, Duration lease, List<String> retired) {
+    public StoreAccess(String site, List<String> seeds, long cluster, Duration lease) {
+        this(site, seeds, cluster, lease, List.of());
+    }
+}

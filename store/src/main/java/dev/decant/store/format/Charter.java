@@ -42,11 +42,6 @@ public record Charter(
         return false;
     }
 
-    /** Whether a fence lies between the two, whichever of them it retires. */
-    public boolean areParted(String one, String other) {
-        return isFenced(one, other) || isFenced(other, one);
-    }
-
     public Group catalog(long id) {
         return catalogs.stream()
                 .filter(it -> it.id() == id)

@@ -79,7 +79,7 @@ record Dispatcher(
         if (head.cluster() != charter.cluster()) {
             throw new Unavailable("it belongs to another cluster");
         }
-        if (charter.isFenced(head.site(), self.site())) {
+        if (charters.shutsOut(head.site())) {
             throw new Unavailable("site " + head.site() + " is retired");
         }
     }

@@ -77,14 +77,12 @@ final class HostedReplica implements Roster {
 
     @Override
     public List<String> otherSites() {
-        return group().sites().stream()
-                .filter(it -> !it.equals(self.site()) && !charter().areParted(it, self.site()))
-                .toList();
+        return group().sites().stream().filter(store.charters()::isPartner).toList();
     }
 
     @Override
     public boolean hears(String site) {
-        return site.equals(self.site()) || (lease.holds() && !charter().isFenced(site, self.site()));
+        return site.equals(self.site()) || (lease.holds() && !store.charters().shutsOut(site));
     }
 
     @Override

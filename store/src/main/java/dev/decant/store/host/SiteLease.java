@@ -72,20 +72,17 @@ final class SiteLease {
                         ? Async.done()
                         : Async.map(
                                         catalog.sites().stream()
-                                                .filter(this::isAwaited)
+                                                .filter(store.charters()::isPartner)
                                                 .toList(),
                                         other -> ask(catalog.candidatesIn(other))
                                                 .thenApply(heard -> heard ? site : other))
                                 .thenAccept(silent -> silent.stream()
-                                        .filter(other -> isAwaited(other) && !isToldToGoOn.getAsBoolean())
+                                        .filter(other ->
+                                                store.charters().isPartner(other) && !isToldToGoOn.getAsBoolean())
                                         .findFirst()
                                         .ifPresent(other -> {
                                             throw new Unavailable("site " + other + " to say who is retired");
                                         })));
-    }
-
-    private boolean isAwaited(String other) {
-        return !other.equals(site) && !store.charters().known().orElseThrow().areParted(other, site);
     }
 
     /** Whether one that is sure has answered, or else all. */
