@@ -61,3 +61,18 @@ tests:
           - {labels: '{alertname="DecantNodeDown", site="a", ring="hot"}', value: 1}
           - {labels: '{alertname="DecantRingAtRisk", site="a", ring="hot"}', value: 1}
           - {labels: '{alertname="DecantRingOutage", site="a", ring="cold"}', value: 1}
+
+  - name: a node sets a replica aside, a shard is lost, and the sites last agreed over an hour ago
+    interval: 1m
+    input_series:
+      - {series: 'decant_node_files_set_aside{site="a", ring="hot", node="n1"}', values: 1+0x20}
+      - {series: 'decant_node_files_set_aside{site="b", ring="hot", node="n2"}', values: 0+0x20}
+      - {series: 'decant_events_total{site="b", event="shard-lost"}', values: 0+1x20}
+      - {series: 'decant_agreement_age_seconds{site="a", placement="hot"}', values: 3000+60x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="DecantReplicaSetAside", site="a"}', value: 1}
+          - {labels: '{alertname="DecantShardLost", site="b"}', value: 1}
+          - {labels: '{alertname="DecantSitesDisagree"}', value: 1}

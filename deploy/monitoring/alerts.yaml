@@ -71,6 +71,18 @@ groups:
         annotations:
           summary: "Ring {{ $labels.ring }} in {{ $labels.site }} stays one failure from an outage: a node is down, or still catching up."
 
+      - alert: DecantReplicaSetAside
+        expr: max by (site, node) (decant_node_files_set_aside) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Storage node {{ $labels.node }} found a replica damaged, and rebuilds it. Check its disk, and empty aside/ once the node is up."
+
+      - alert: DecantShardLost
+        expr: sum by (site) (increase(decant_events_total{event="shard-lost"}[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "No site has a shard of some table, and its requests fail in {{ $labels.site }}. The movers' log names it."
+
       - alert: DecantSiteSilent
         expr: max by (of) (decant_site_report_age_seconds) > 60
         for: 2m
@@ -93,10 +105,10 @@ groups:
           summary: "A step of a move keeps failing in {{ $labels.site }}. `decant move list` says what it waits for."
 
       - alert: DecantSitesDisagree
-        expr: max by (placement) (decant_agreement_age_seconds) > 7 * 86400
+        expr: max by (placement) (decant_agreement_age_seconds) > 3600
         labels: {severity: ticket}
         annotations:
-          summary: "The sites have not been known to agree on {{ $labels.placement }} for a week. `decant status` says why."
+          summary: "The sites have not been known to agree on {{ $labels.placement }} for an hour. `decant status` says why."
 
       - alert: DecantLeasesLapse
         expr: increase(decant_events_total{event="lease-lapsed"}[1h]) > 3

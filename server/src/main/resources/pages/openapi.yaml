@@ -600,7 +600,7 @@ paths:
       summary: Hold this site's background work
       description: >-
         Within a second, and for so long, the answering server's site does no copying, comparing, repairing, compacting or
-        reclaiming, and sends no hints. No move enters `mirroring`; those already there go on to `promoted`. Flushes and a
+        reclaiming. No move enters `mirroring`; those already there go on to `promoted`. Flushes and a
         node's catching up go on too. A later call replaces it, so `0s` ends it.
       x-role: operator
       requestBody:
@@ -633,7 +633,7 @@ paths:
       tags: [Batches]
       operationId: addPlacement
       summary: Add a placement
-      description: Makes its keyspace, on a ring that the servers' configuration names. Needs every site.
+      description: Makes its groups of replicas. Needs every site, and every node of the ring.
       x-role: operator
       requestBody:
         content:
@@ -700,7 +700,7 @@ paths:
       tags: [Repairs]
       operationId: reopenTable
       summary: Serve lost shards again
-      description: On Decant's own store, a shard that every site has lost is refused. This serves it again, without its documents. It needs every site, and changes no other shard.
+      description: A shard that every site has lost is refused. This serves it again, without its documents. It needs every site, and changes no other shard.
       x-role: operator
       responses:
         "200":
@@ -1046,7 +1046,7 @@ components:
               name: {type: string}
               state: {enum: [active, retiring, retired]}
               replicatedUpTo: {type: [string, "null"], format: date-time, description: What it acknowledged before then is in every other site.}
-              replicationAgeMillis: {type: [integer, "null"], format: int64, description: "How long ago that was, whatever any wall clock shows. Null on Cassandra."}
+              replicationAgeMillis: {type: [integer, "null"], format: int64, description: "How long ago that was, whatever any wall clock shows. Null until it has been measured."}
         waitingFor: {type: array, items: {type: string}, description: The sites that a retirement under way still needs.}
     Node:
       type: object
@@ -1059,8 +1059,8 @@ components:
         usedBytes: {type: [integer, "null"]}
         freeBytes: {type: [integer, "null"]}
         requestsPerSecond: {type: [integer, "null"], description: The reads and writes that it serves as a replica.}
-        pendingCompactions: {type: [integer, "null"]}
-        filesSetAside: {type: [integer, "null"], description: The damaged files that wait for an operator.}
+        pendingCompactions: {type: [integer, "null"], description: Its replicas that have a flush or a compaction due or running.}
+        filesSetAside: {type: [integer, "null"], description: The damaged replicas' folders that wait for an operator.}
     Status:
       type: object
       required: [server, site, sites, placements, traffic]
@@ -1207,7 +1207,6 @@ components:
         - {const: no-destination, title: "409", description: No placement can take the tables.}
         - {const: placement-exists, title: "409", description: The name stands for another ring or profile.}
         - {const: placement-not-empty, title: "409", description: It still holds tables or retained copies.}
-        - {const: ring-has-no-fence, title: "409", description: "A retirement needs a ring of stock Cassandra to be fenced by hand first. The detail says how."}
         - {const: site-silent, title: "409", description: A retirement needs a site that has sent no recent news.}
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 valid ones already."}

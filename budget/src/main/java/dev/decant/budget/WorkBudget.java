@@ -136,7 +136,7 @@ public class WorkBudget {
         return new NodeLoad(node, percent(requests), percent(share()), percent(network), queue.waiting());
     }
 
-    /** For a node that is stopping, and waits for its compactions and hints to notice. */
+    /** For a node that is stopping, and waits for its compactions to notice. */
     public synchronized void lift() {
         policy = new BackgroundPolicy(Long.MAX_VALUE, 100, Long.MAX_VALUE, 0);
         queue.setCores(Double.POSITIVE_INFINITY);

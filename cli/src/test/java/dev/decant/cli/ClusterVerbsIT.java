@@ -19,7 +19,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -77,8 +79,8 @@ class ClusterVerbsIT {
         assertThat(file.findValuesAsText("role"))
                 .containsExactly("storage", "storage", "server", "server", "mover", "mover");
         assertThat(file.findValuesAsText("dataDir")).hasSize(2).allMatch(data -> Files.isDirectory(Path.of(data)));
-        assertThat(file.findValuesAsText("url")).hasSize(2);
-        assertThat(file.findValuesAsText("cql")).hasSize(2);
+        assertThat(file.findValuesAsText("url")).hasSize(4);
+        assertThat(file.findValuesAsText("rack")).hasSize(2);
         assertThat(file.findValues("pid"))
                 .allMatch(pid -> ProcessHandle.of(pid.asLong()).isPresent());
     }
@@ -97,7 +99,11 @@ class ClusterVerbsIT {
     void aDelayHoldsBackOnlyWhatCrossesSites() {
         long crossedBefore = cluster.crossSiteBytes();
         cluster("delay 10m").exits(ExitCode.OK);
-        east.put("delay", "{\"text\":\"%s\"}".formatted("x".repeat(100_000))).execute();
+        // Streams between sites are compressed.
+        byte[] noise = new byte[100_000];
+        new Random(1).nextBytes(noise);
+        east.put("delay", "{\"text\":\"%s\"}".formatted(HexFormat.of().formatHex(noise)))
+                .execute();
         assertStaysInTheEast("delay");
 
         cluster("delay 80ms").exits(ExitCode.OK);
@@ -135,9 +141,11 @@ class ClusterVerbsIT {
         eventually().until(() -> east.put("isolate", "{}").execute() != null);
     }
 
+    /** A version's time is the median of the server's clock and its replicas'. */
     @Test
-    void aSkewedServerStampsWithItsOwnClock() {
-        cluster("skew us-west-server-1 -1h").exits(ExitCode.OK);
+    void aSkewedSiteStampsWithItsOwnClocks() {
+        List<String> skewed = List.of("us-west-server-1", "us-west-hot-1");
+        skewed.forEach(name -> cluster("skew " + name + " -1h").exits(ExitCode.OK));
         cluster.kill("us-west-server-1");
         cluster("start us-west-server-1").exits(ExitCode.OK);
         cluster.awaitReady("us-west-server-1");
@@ -146,7 +154,7 @@ class ClusterVerbsIT {
         String later = west.put("skew-west", "{}").execute();
         assertThat(later).isLessThan(earlier);
 
-        cluster("skew us-west-server-1 0s").exits(ExitCode.OK);
+        skewed.forEach(name -> cluster("skew " + name + " 0s").exits(ExitCode.OK));
         assertThat(west.put("skew-ended", "{}").execute()).isGreaterThan(earlier);
     }
 
@@ -175,14 +183,14 @@ class ClusterVerbsIT {
 
     @Test
     void aFailedStartBesideItSaysWhyAndLeavesNoProcess(@TempDir Path other) {
-        Path yaml = other.resolve("conf/us-west-hot-1/cassandra.yaml");
+        Path config = other.resolve("conf/us-west-hot-1/node.json");
         ClusterShape shape =
                 new ClusterShape().sites(2).nodes(1).sharedRing(true).nodeHeapMiB(256);
 
         assertThatThrownBy(() ->
-                        LocalCluster.up(other, shape, step -> yaml.toFile().delete()))
+                        LocalCluster.up(other, shape, step -> config.toFile().delete()))
                 .isInstanceOf(ClusterException.class)
-                .hasMessageContainingAll("us-west-hot-1 died while starting", "cassandra.yaml");
+                .hasMessageContainingAll("us-west-hot-1 died while starting", "node.json");
         assertThat(processesIn(other)).isEmpty();
     }
 

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A coordinator keeps each write until every replica has answered or timed out, and then as a hint. */
+/** What another site has not taken waits in the log on disk, and not in memory. */
 class WriteFloodIT {
     private static final int HEAP_MIB = 256;
     private static final int WRITES = 4 * HEAP_MIB;
@@ -71,7 +71,6 @@ class WriteFloodIT {
         }
     }
 
-    /** Its buffers for the commit log and hints do not shrink with the heap, and eight times as many threads may write. */
     @SuppressWarnings("BanJNDI") // the address is of this test's own node
     private static void assertHalfOfItsDirectMemoryIsLeft(ClusterProcess node) throws Exception {
         System.setProperty("sun.tools.attach.attachTimeout", "120000");

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** All that is not a client's request: moves, repair, hints, compaction and reclaiming. */
+/** All that is not a client's request: moves,  compaction and reclaiming. */
 public final class Background {
     /**
      * For every site. Null leaves one unset.

@@ -7,7 +7,7 @@ public final class Placements {
     private final Transport transport;
 
     /**
-     * A keyspace on a ring.
+     * Somewhere to keep tables, on one ring of storage nodes.
      *
      * @param state {@code ready}, or {@code closed} to new tables
      * @param bytes the logical size of its tables

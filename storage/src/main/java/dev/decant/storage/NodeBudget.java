@@ -63,6 +63,11 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     }
 
     @Override
+    public long rowsLookedUp() {
+        return (long) (fromMemory.count() + fromFiles.count());
+    }
+
+    @Override
     public void synced(long nanos, boolean isForClients) {
         syncs.record(nanos, TimeUnit.NANOSECONDS);
         if (isForClients) {

@@ -1,5 +1,5 @@
 /**
- * Decant's own store, on the JDK alone, so that the simulator runs the very code that a node does.
+ * The store, on the JDK alone, so that the simulator runs the very code that a node does.
  *
  * <p>A <em>group</em> holds a set of shards. It has three <em>replicas</em> in each site, which all hold the same rows. A
  * server writes to its site's three and waits for two; it reads from two, and writes back what differs. Each replica logs

@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "background", description = "Hold or limit moves, repair, hints and compaction.", footer = """
+@Command(name = "background", description = "Hold or limit moves, compaction and reclaiming.", footer = """
 
                 Examples:
                   decant background hold 5m

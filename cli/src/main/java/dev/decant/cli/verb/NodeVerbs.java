@@ -42,7 +42,7 @@ public final class NodeVerbs {
 
     private static Columns summary(List<StorageNode> nodes) {
         var columns = Columns.headed(
-                "NODE", "SITE", "RING", "STATE", "DISK USED", "DISK FREE", "REQUESTS/S", "COMPACTIONS", "BAD FILES");
+                "NODE", "SITE", "RING", "STATE", "DISK USED", "DISK FREE", "REQUESTS/S", "COMPACTIONS", "SET ASIDE");
 
         for (StorageNode node : nodes) {
             columns.row(

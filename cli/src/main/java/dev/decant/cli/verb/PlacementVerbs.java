@@ -29,8 +29,7 @@ public final class PlacementVerbs {
                             names = "--ring",
                             paramLabel = "RING",
                             required = true,
-                            description =
-                                    "The Cassandra cluster that holds it, as the servers' configuration names it.")
+                            description = "The pool of storage nodes that holds it, as the topology names it.")
                     String ring,
             @Option(
                             names = "--profile",

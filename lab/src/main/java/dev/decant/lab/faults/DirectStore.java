@@ -6,6 +6,7 @@ import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.server.StoreConfig;
@@ -30,7 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A way into one site of Decant's own store behind the servers' backs, to plant a fault or to see what is really there. */
+/** A way into one site 's storage nodes behind the servers' backs, to plant a fault or to see what is really there. */
 public final class DirectStore implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -75,6 +76,26 @@ public final class DirectStore implements AutoCloseable {
     /** At the site's quorum. */
     public CompletableFuture<Void> write(MetadataPartition partition, MetadataRow line) {
         return Async.done().thenComposeAsync(now -> store.metadata().write(partition, List.of(line)), loop);
+    }
+
+    /** At the site's quorum. */
+    public void erase(MetadataPartition partition, MetadataRow line) {
+        loop.await(() -> store.metadata().erase(partition, line.key(), line.key(), line.stamp()));
+    }
+
+    /** At the site's quorum, to the first shard of the storage with that id. */
+    public void write(String storage, Row row) {
+        Shard shard = unpurgedShards().stream()
+                .map(Unpurged::shard)
+                .filter(it -> it.storage().equals(storage))
+                .findFirst()
+                .orElseThrow();
+        loop.await(() -> store.quorums()
+                .askAll(
+                        shard.group(),
+                        store.access().site(),
+                        ReplicaCalls.WRITE,
+                        new ReplicaCalls.Write(shard, List.of(row), true)));
     }
 
     /** A write that reaches only this node, and so fails. Returns once that node has answered. */

@@ -4,6 +4,7 @@ import static dev.decant.lab.api.Api.doc;
 import static dev.decant.lab.api.Sites.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +12,19 @@ import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.layout.ServiceProcess;
+import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.DirectStore;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.RecordCodec;
+import dev.decant.store.format.Group;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
@@ -18,9 +32,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +53,113 @@ abstract class OperationCases {
         this.sites = sites;
         this.cluster = sites.cluster();
         this.api = sites.first();
+    }
+
+    @Test
+    void aRowWithABadChecksumIsNeverStored() {
+        String table = sites.create("damaged", 1);
+        String version =
+                api.put(doc(table, "k"), "{}").expect(200).get("version").asText();
+        Row row = Row.document(Key.of("k"), new Version(Version.GREATEST_MICROS, 1), "{}".getBytes(UTF_8));
+        row.cell()[Row.HEADER_BYTES] ^= 1;
+
+        try (DirectStore store = new DirectStore(cluster, cluster.sites().get(0))) {
+            String storage =
+                    api.get("/v1/tables/damaged").json().at("/primary/id").asText();
+            assertThatThrownBy(() -> store.write(storage, row)).hasMessageContaining("checksum");
+        }
+
+        assertThat(Sites.scan(api, table)).isEqualTo(Map.of("k", version));
+    }
+
+    /** A low greatest rate holds the copy still, which is the one sure way to kill a mover in the middle of it. */
+    @Test
+    void aCopyOutlivesItsMoverAndItsDiskComesBack() {
+        String table = sites.create("resumed", 1);
+        Map<String, String> versions = sites.fill(table, 20_000);
+        List<ClusterProcess> movers =
+                cluster.processes(Role.MOVER, cluster.sites().get(0));
+        ClusterProcess driver = movers.get(0);
+        ClusterProcess successor = movers.get(1);
+        long earlier = coldBytes();
+        JsonNode move;
+
+        api.put("/v1/background", "{'maxBytesPerSecond':20000}").expect(200);
+        try {
+            cluster.kill(successor.name());
+            await(() -> sites.last().get("/v1/background").json(), it -> it.hasNonNull("maxBytesPerSecond"));
+            double copiedBefore = copiedBytesOf(driver);
+            move = api.post("/v1/tables/resumed/moves", "{'placement':'cold','shards':8}")
+                    .expect(202);
+            await(() -> copiedBytesOf(driver), bytes -> bytes > copiedBefore);
+            assertThat(api.get(Sites.pathOf(move)).json().get("state").asText()).isEqualTo("created");
+
+            cluster.kill(driver.name());
+            cluster.start(successor.name());
+            String id = move.get("id").asText();
+            await(
+                    () -> sites.logOf(successor),
+                    log -> log.stream().anyMatch(it -> it.contains("pass-resumed") && it.contains(id)));
+        } finally {
+            api.put("/v1/background", "{}").expect(200);
+            movers.stream().filter(it -> !cluster.isRunning(it.name())).forEach(it -> cluster.start(it.name()));
+        }
+        sites.awaitState(move, "promoted");
+        assertThat(Sites.scan(api, table)).isEqualTo(versions);
+
+        long before = await(this::coldBytes, bytes -> bytes > earlier + 4_000_000);
+        api.delete("/v1/tables/resumed?retain=0s").expect(202);
+        await(this::coldBytes, bytes -> bytes - earlier < (before - earlier) / 2);
+    }
+
+    private double copiedBytesOf(ClusterProcess mover) {
+        Matcher metric = Pattern.compile("\ndecant_copied_bytes_total (\\S+)").matcher(metricsOf(mover));
+        assertThat(metric.find()).isTrue();
+        return Double.parseDouble(metric.group(1));
+    }
+
+    /** Of the files of rows in every site, by the file system. */
+    private long coldBytes() {
+        List<Long> groups;
+        try (DirectStore store = new DirectStore(cluster, cluster.sites().get(0))) {
+            groups = store.read(PlacementRegistry.PARTITION).stream()
+                    .map(it -> Placement.of(it.key(), it.value()))
+                    .filter(it -> it.isCalled("cold"))
+                    .flatMap(it -> it.groups().stream())
+                    .toList();
+        }
+        String folders = String.join("|", groups.stream().map(Group::nameOf).toList());
+        return cluster.processes(Role.STORAGE).stream()
+                .flatMap(node -> new DataFolderFaults(node).files("replicas/(" + folders + ")-.*\\.sst").stream())
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    @Test
+    void aServerThatMeetsAFactOfALaterReleaseStopsServingThatTableAlone() {
+        String table = sites.create("from-the-future", 1);
+        String other = sites.create("of-the-present", 1);
+        api.put(doc(table, "k"), "{}").expect(200);
+        MetadataPartition facts = Catalog.partitionOf(table);
+        MetadataRow line = new MetadataRow(
+                OrderRank.of(1, 2, "0".repeat(24)).key() + "x",
+                1,
+                RecordCodec.out().seal());
+
+        try (DirectStore store = new DirectStore(cluster, cluster.sites().get(0))) {
+            store.write(facts, line).join();
+            try {
+                api.get("/v1/tables/" + table).expect(503, "unavailable");
+                assertThat(api.get(doc(table, "k")).expect(503).get("detail").asText())
+                        .contains(table, "no kind of fact has the code x");
+                api.put(doc(other, "k"), "{}").expect(200);
+                assertThat(api.all("/v1/tables?prefix=of-the", "tables")).hasSize(1);
+                assertThat(sites.linesWith("fact-unreadable")).isPositive();
+            } finally {
+                store.erase(facts, line);
+            }
+        }
+        api.get(doc(table, "k")).expect(200);
     }
 
     @Test
@@ -105,7 +228,17 @@ abstract class OperationCases {
                         .toList());
         assertThat(nodes)
                 .allMatch(it ->
-                        it.get("freeBytes").asLong() > 0 && it.get("usedBytes").asLong() > 0);
+                        it.get("freeBytes").asLong() > 0 && it.get("usedBytes").asLong() > 0)
+                .allMatch(it -> it.hasNonNull("pendingCompactions")
+                        && it.get("filesSetAside").isInt());
+
+        String table = sites.create("counted", 1);
+        await(
+                () -> {
+                    api.put(doc(table, "k"), "{}").expect(200);
+                    return api.get("/v1/nodes").json().findValues("requestsPerSecond");
+                },
+                rates -> rates.stream().anyMatch(it -> it.asLong() > 0));
     }
 
     @Test
@@ -153,15 +286,16 @@ abstract class OperationCases {
     }
 
     private List<String> scrapes() {
-        ClusterProcess mover =
-                cluster.processes(Role.MOVER).get(cluster.processes(Role.MOVER).size() - 1);
-        Api ofMover = new Api(
-                api.http(),
-                api.reference(),
-                "https://" + mover.address() + ":" + ServiceProcess.Kind.MOVER.port(0),
-                api.token());
+        List<ClusterProcess> movers = cluster.processes(Role.MOVER);
         api.get("/healthz");
-        return List.of(api.get("/metrics").text(), ofMover.get("/metrics").text());
+        return List.of(api.get("/metrics").text(), metricsOf(movers.get(movers.size() - 1)));
+    }
+
+    private String metricsOf(ClusterProcess mover) {
+        String url = "https://" + mover.address() + ":" + ServiceProcess.Kind.MOVER.port(0);
+        return new Api(api.http(), api.reference(), url, api.token())
+                .get("/metrics")
+                .text();
     }
 
     private static void promtool(String input, String arguments) throws Exception {

@@ -151,7 +151,7 @@ public final class FactWriter implements FactRecorder {
                 .thenRun(() -> events.record(Event.FACTS_PRUNED, table, orders.size() + " orders"));
     }
 
-    /** A write to another site may be lost for good, with the node that held its hint. */
+    /** A write to another site may be lost for good, with the disks that held it. */
     public CompletableFuture<Void> sendAgain(String table, OrderState orderState) {
         events.record(
                 Event.FACTS_SENT_AGAIN,

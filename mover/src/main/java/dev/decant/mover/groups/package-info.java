@@ -1,5 +1,5 @@
 /**
- * Moves on Decant's own store. A mover only says which replica does what, and no row passes through it.
+ * The work of a move's steps, on groups of replicas. A mover only says which replica does what, and no row passes through it.
  *
  * <p>Read {@link dev.decant.mover.groups.GroupSteps}, then {@link dev.decant.mover.groups.Copies}.
  */

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class PlacementFormatTest {
     @Test
-    void onCassandraItHasTheBytesOfFormatTwo() {
+    void withoutGroupsItHasTheBytesOfFormatTwo() {
         byte[] released = HexFormat.of().parseHex("020101cec2ea03");
 
         assertThat(Placement.of("cold", released)).isEqualTo(new Placement("cold", true, true));

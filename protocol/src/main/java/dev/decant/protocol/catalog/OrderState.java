@@ -89,7 +89,7 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
 
     /** A promotion that replaces no storage is only confirmed. */
     boolean hasSwitched(String site) {
-        // Cassandra's fence stands on every node before the others go on, so there no retired site hears of an expiry.
+        // An order of a release before 0.3.0 has no groups, and counted as switched from its expiry on.
         boolean isOnGroups = order.target().filter(it -> !it.runs().isEmpty()).isPresent();
         return (reached(Step.EXPIRED) && !(isOnGroups && Safeguard.OWN_SWITCH.holds()))
                 || facts.contains(new Fact.Switched(rank(), site))

@@ -29,7 +29,7 @@ public record MetadataPartition(Scope scope, String name, Duration keep) {
         return everywhere(group + '#' + name);
     }
 
-    /** The partition in Cassandra. One that is in no group has that to itself. */
+    /** What it lies together with. One that is in no group has that to itself. */
     public String group() {
         int end = name.indexOf('#');
         return end < 0 ? name : name.substring(0, end);

@@ -8,7 +8,7 @@ public enum WorkPriority implements Coded {
     OVERDUE(1),
     /** For a table that clients write to two storages. It alone goes on during a hold. */
     HANDOVER(2),
-    /** Hints, and the repair of what changed. */
+    /** Carrying rows that have reached an old copy late. */
     REPAIR(4),
     /** Compacting, and giving back the space of purged storages. */
     COMPACTION(3),
@@ -16,7 +16,7 @@ public enum WorkPriority implements Coded {
     VERIFY(7),
     /** Filling a move's target. */
     MOVE(5),
-    /** The slow repair of everything. */
+    /** Each replica's slow check of all its rows. */
     ROUTINE(6);
 
     private final int code;

@@ -8,10 +8,10 @@ import java.util.stream.IntStream;
 /**
  * One copy of one table. Its id is 32 hex digits, and is never used again. A shard is the top bits of a hash.
  *
- * @param placement a {@linkplain PlacementName full name}: the ring and keyspace that hold it, for good
+ * @param placement a {@linkplain PlacementName full name}: the placement and ring that hold it, for good
  *     ({@link dev.decant.protocol.Safeguard#STORAGE_NAMES_RING})
  * @param runs the group of each shard, for good. It is never computed from a list of nodes, since two lists would give
- *     quorums that do not meet. Empty on Cassandra
+ *     quorums that do not meet. Empty in an order of a release before 0.3.0
  */
 public record Storage(String id, String placement, int shards, List<Run> runs) {
     public static final int MOST_RUNS = 1024;

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Only an operator without a prefix gets here, so nobody can hand out more than they have. */
 public record TokenRoutes(Tokens tokens) implements RouteGroup {
-    /** The catalog keeps such a token under a time to live, which Cassandra limits. */
+    /** A token that is to last longer can do without an expiry. */
     private static final Duration LONGEST_INCARNATION = Duration.ofDays(366);
 
     record Wanted(String name, Role role, String prefix, Duration expiresIn) {

@@ -28,8 +28,11 @@ public final class NodeGauges {
         addFigure("disk.used.bytes", "What the node's replicas take", Figures::usedBytes);
         addFigure("disk.free.bytes", "What is left on the node's disks", Figures::freeBytes);
         addFigure("requests.per.second", "The reads and writes that it serves", Figures::requestsPerSecond);
-        addFigure("pending.compactions", "The compactions that are due or running", Figures::pendingCompactions);
-        addFigure("files.set.aside", "The damaged files that wait for an operator", Figures::filesSetAside);
+        addFigure(
+                "pending.compactions",
+                "Its replicas that have a flush or a compaction due or running",
+                Figures::pendingCompactions);
+        addFigure("files.set.aside", "The damaged replicas that wait for an operator", Figures::filesSetAside);
     }
 
     private void addState(String name, String description, String state) {

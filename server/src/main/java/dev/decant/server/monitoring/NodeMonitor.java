@@ -162,7 +162,12 @@ public final class NodeMonitor {
                         node.name(),
                         node.site(),
                         report.isReady() ? NodeStatus.UP : NodeStatus.CATCHING_UP,
-                        new NodeStatus.Figures(report.usedBytes(), report.freeBytes(), -1, -1, -1));
+                        new NodeStatus.Figures(
+                                report.usedBytes(),
+                                report.freeBytes(),
+                                report.rowsPerSecond(),
+                                report.compacting(),
+                                report.setAside()));
     }
 
     /** By the ring's weakest group. A ring that has none yet counts as whole. */

@@ -12,7 +12,7 @@ public record NodeStatus(String name, String site, String state, Figures figures
 
     /**
      * @param requestsPerSecond the reads and writes that it serves as a replica
-     * @param filesSetAside the damaged files that wait for an operator
+     * @param filesSetAside the damaged replicas' folders that wait for an operator
      */
     public record Figures(
             long usedBytes, long freeBytes, long requestsPerSecond, long pendingCompactions, long filesSetAside) {

@@ -32,7 +32,14 @@ class NodeMonitorTest {
                     reports.put(
                             node.name(),
                             new NodeCalls.Report(
-                                    node, waitingFor, List.of(new NodeCalls.ReplicaReport(id, waitingFor)), 0, 0));
+                                    node,
+                                    waitingFor,
+                                    List.of(new NodeCalls.ReplicaReport(id, waitingFor)),
+                                    0,
+                                    0,
+                                    0,
+                                    0,
+                                    0));
                 }
             }
             groups.add(new Group(groups.size(), "", false, word.length(), holders));

@@ -7,6 +7,11 @@ public interface DiskActivity {
     /** Rows of tables were looked up by their keys, as every read and every write of a client does. */
     default void lookedUp(int rows, boolean wereInMemory) {}
 
+    /** How many rows {@link #lookedUp} has told of so far. */
+    default long rowsLookedUp() {
+        return 0;
+    }
+
     /** @param isForClients whether it had rows of tables, and so is like those that clients wait for */
     default void synced(long nanos, boolean isForClients) {}
 

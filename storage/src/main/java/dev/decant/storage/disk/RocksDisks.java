@@ -26,6 +26,8 @@ public final class RocksDisks implements Disks, AutoCloseable {
     /** @param memoryBytes for the blocks and the write buffers of all replicas together */
     public record Setup(Path folder, String node, String site, long memoryBytes, int cores) {}
 
+    static final String ASIDE = "aside";
+
     private static final String NOTE = "note";
     private static final String DELETED = "deleted";
 
@@ -62,7 +64,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
         RocksLibrary.load();
         engine = new RocksEngine(setup.memoryBytes, setup.cores);
         threads = new DiskThreads(loop, setup.cores);
-        upkeep = new Upkeep(engine, budget, open.values(), folder);
+        upkeep = new Upkeep(engine, budget, activity, open.values(), folder);
     }
 
     private static void claim(Path folder, Identity node) throws IOException {
@@ -121,7 +123,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> setAside(ReplicaId replica) {
-        return inTurn(replica, () -> moveInto("aside", replica)).thenAccept(moved -> {});
+        return inTurn(replica, () -> moveInto(ASIDE, replica)).thenAccept(moved -> {});
     }
 
     @Override
@@ -171,6 +173,11 @@ public final class RocksDisks implements Disks, AutoCloseable {
     @Override
     public Space space() {
         return upkeep.space();
+    }
+
+    @Override
+    public Load load() {
+        return upkeep.load();
     }
 
     /** What the blocks and the write buffers take now. */

@@ -33,17 +33,27 @@ final class Upkeep implements AutoCloseable {
 
     private final RocksEngine engine;
     private final CompactionBudget budget;
+    private final DiskActivity activity;
     private final Collection<RocksDisk> disks;
     private final File dataFolder;
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3, Pools.named("disk-upkeep"));
     private final Set<RocksDisk> halted = new HashSet<>();
     private long chargedBytes;
+    private long countedRows;
+    private long countedAt = System.nanoTime();
     private volatile Disks.Space space;
+    private volatile Disks.Load load = Disks.Load.NONE;
 
     /** @param disks a view of those that are open */
-    Upkeep(RocksEngine engine, CompactionBudget budget, Collection<RocksDisk> disks, Path dataFolder) {
+    Upkeep(
+            RocksEngine engine,
+            CompactionBudget budget,
+            DiskActivity activity,
+            Collection<RocksDisk> disks,
+            Path dataFolder) {
         this.engine = engine;
         this.budget = budget;
+        this.activity = activity;
         this.disks = disks;
         this.dataFolder = dataFolder.toFile();
         this.space = new Disks.Space(0, this.dataFolder.getUsableSpace());
@@ -55,11 +65,25 @@ final class Upkeep implements AutoCloseable {
             paceCompaction();
         });
         every(Duration.ofSeconds(1), this::watch);
+        every(Duration.ofSeconds(2), this::measureLoad);
         every(Duration.ofSeconds(1), this::reclaim);
     }
 
     Disks.Space space() {
         return space;
+    }
+
+    Disks.Load load() {
+        return load;
+    }
+
+    void measureLoad() {
+        long rows = activity.rowsLookedUp() - countedRows;
+        long nanos = System.nanoTime() - countedAt;
+        countedRows += rows;
+        countedAt += nanos;
+        String[] aside = new File(dataFolder, RocksDisks.ASIDE).list();
+        load = new Disks.Load(Math.round(rows * 1e9 / nanos), busyDisks(), aside == null ? 0 : aside.length);
     }
 
     void reclaim() {

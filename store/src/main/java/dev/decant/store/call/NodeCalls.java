@@ -47,7 +47,10 @@ public final class NodeCalls {
             @Tag(2) String waitingFor,
             @Tag(3) List<ReplicaReport> replicas,
             @Tag(4) long usedBytes,
-            @Tag(5) long freeBytes) {
+            @Tag(5) long freeBytes,
+            @Tag(6) long rowsPerSecond,
+            @Tag(7) long compacting,
+            @Tag(8) long setAside) {
         public boolean isReady() {
             return waitingFor.isEmpty();
         }

@@ -126,7 +126,16 @@ public final class StoreNode implements Network.Service {
                 .findFirst()
                 .orElse(goesByItsNote() ? "" : unlearnt);
         Disks.Space space = ports.disks().space();
-        return new NodeCalls.Report(self, waitingFor, reports, space.usedBytes(), space.freeBytes());
+        Disks.Load load = ports.disks().load();
+        return new NodeCalls.Report(
+                self,
+                waitingFor,
+                reports,
+                space.usedBytes(),
+                space.freeBytes(),
+                load.rowsPerSecond(),
+                load.compacting(),
+                load.setAside());
     }
 
     /** A catalog without a quorum may be waiting for the very neighbour that an operator starts once this node is ready. */

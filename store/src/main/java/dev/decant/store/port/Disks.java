@@ -10,6 +10,17 @@ public interface Disks {
     record Space(long usedBytes, long freeBytes) {}
 
     /**
+     * For operators.
+     *
+     * @param rowsPerSecond those that were read or written by their keys
+     * @param compacting the replicas that have a flush, a compaction or reclaiming under way or due
+     * @param setAside the folders that wait for an operator
+     */
+    record Load(long rowsPerSecond, long compacting, long setAside) {
+        public static final Load NONE = new Load(0, 0, 0);
+    }
+
+    /**
      * Opens the replica's folder, or makes an empty one. It locks the folder and its proof first of all.
      *
      * @param onFailure hears, on the loop, of a failure that no call met, such as a compaction's, or a file that is gone
@@ -30,4 +41,9 @@ public interface Disks {
 
     /** As of a few seconds ago. */
     Space space();
+
+    /** As of a few seconds ago. */
+    default Load load() {
+        return Load.NONE;
+    }
 }

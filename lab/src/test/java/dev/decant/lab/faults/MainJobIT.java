@@ -27,8 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The main job on Decant's own store, over TLS in three sites, with every answer checked. */
-class OwnStoreIT {
+/** The main job , over TLS in three sites, with every answer checked. */
+class MainJobIT {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final int DOCUMENTS = 12_000;
 
