@@ -35,6 +35,7 @@ probe('emptied-node-hears-a-retired-site', async () => {
   must(late.length > 25, 'the retired site did not serve on');
 
   await until(240, 'the node did not come back', () => listens(emptied));
+  decant(...starting(of('mover')[0])); // Only a mover opens a shard that all of a site's replicas have lost.
   const crossed = await found(east, late);
   promise(crossed === 0, `${crossed} of the ${late.length} writes that the retired site took afterwards are in ${east.site}`);
   promise(await found(east, ['kept']) === 1, 'the node has not caught up');

@@ -6,7 +6,8 @@ import java.time.Duration;
  * A set of sorted rows in the {@link MetadataStore}.
  *
  * @param keep how long a row lasts after it was written, by the store's clock; zero for ever. A storage node whose
- *     clock is wrong can end it at once, so no promise may rest on such a row
+ *     clock is wrong can end it at once, so no promise may rest on such a row. If the partition is only ever read without a
+ *     keep, a clock that is ahead for less than two days just hides it meanwhile
  */
 public record MetadataPartition(Scope scope, String name, Duration keep) {
     public enum Scope {

@@ -70,6 +70,11 @@ record SmallStoreLimits(
     }
 
     @Override
+    public Duration endedRowsStay() {
+        return ofMinutes(2);
+    }
+
+    @Override
     public Duration erasuresLast() {
         return ofMinutes(2);
     }

@@ -159,7 +159,8 @@ final class CatalogStore implements MetadataStore {
                                                 shardOf(charter, site, partition),
                                                 partition.name(),
                                                 rest.next.orElseThrow(),
-                                                limit - found.size()))))
+                                                limit - found.size(),
+                                                !partition.keep().isZero()))))
                                 .thenCompose(this::reconcile)
                                 .thenAccept(page -> {
                                     page.rows().stream()

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 
 /** A catalog replica's side of {@link CatalogStore}: it reads partitions, and forgets the rows that have ended or been erased. */
 public final class LineKeeper {
@@ -26,16 +25,22 @@ public final class LineKeeper {
     private final NodePorts ports;
     private final StoreLimits limits;
     private final Shard shard;
+    private final SlowClock slowClock;
     private Key swept;
     private boolean isForgetting;
 
     private record Reading(Lines.Page page, List<RowHead> dead) {}
+
+    private interface Reader {
+        Reading read(ReplicaSnapshot snapshot, long now, long longAgo);
+    }
 
     private LineKeeper(LocalReplica replica, NodePorts ports, StoreLimits limits) {
         this.replica = replica;
         this.ports = ports;
         this.limits = limits;
         this.shard = Shard.ofCatalog(replica.self().id().group());
+        this.slowClock = new SlowClock(ports.loop(), limits.endedRowsStay());
         // A node that restarts often would otherwise never sweep the end.
         this.swept = Key.first(ports.loop().random().nextLong(HashRange.ALL.to()));
     }
@@ -43,15 +48,19 @@ public final class LineKeeper {
     public static void serve(LocalReplica replica, NodePorts ports, StoreLimits limits) {
         LineKeeper keeper = new LineKeeper(replica, ports, limits);
         replica.handlers()
-                .on(Lines.READ, (site, read) -> keeper.look((snapshot, now) -> keeper.read(snapshot, read, now)));
+                .on(
+                        Lines.READ,
+                        (site, read) ->
+                                keeper.look((snapshot, now, longAgo) -> keeper.read(snapshot, read, now, longAgo)));
         keeper.sweepLater();
     }
 
-    private CompletableFuture<Lines.Page> look(BiFunction<ReplicaSnapshot, Long, Reading> reader) {
+    private CompletableFuture<Lines.Page> look(Reader reader) {
         long now = ports.loop().wallMicros();
+        long longAgo = slowClock.micros();
         return replica.snapshot()
                 .thenCompose(snapshot -> ports.workers()
-                        .now(() -> reader.apply(snapshot, now))
+                        .now(() -> reader.read(snapshot, now, longAgo))
                         .whenComplete((read, failure) -> snapshot.close()))
                 .thenApply(reading -> {
                     forget(reading.dead);
@@ -59,9 +68,9 @@ public final class LineKeeper {
                 });
     }
 
-    private Reading read(ReplicaSnapshot snapshot, Lines.Read read, long now) {
+    private Reading read(ReplicaSnapshot snapshot, Lines.Read read, long now, long longAgo) {
         Key start = Lines.start(read.partition());
-        Sieve sieve = new Sieve(now);
+        Sieve sieve = new Sieve(now, read.isFleeting() ? now : longAgo);
         List<Row> rows = sieve.erasures(snapshot, start);
         var page = new Object() {
             int values;
@@ -97,7 +106,7 @@ public final class LineKeeper {
         });
     }
 
-    private Reading sweep(ReplicaSnapshot snapshot, long now) {
+    private Reading sweep(ReplicaSnapshot snapshot, long now, long longAgo) {
         List<Row> rows = new ArrayList<>();
         long[] bytes = {0};
         snapshot.scan(shard, swept, HashRange.ALL.to(), row -> {
@@ -105,7 +114,7 @@ public final class LineKeeper {
             bytes[0] += row.bytes();
             return rows.size() < 2 || (rows.size() < ROWS_PER_SWEEP && bytes[0] < limits.pageBytes());
         });
-        Sieve sieve = new Sieve(now);
+        Sieve sieve = new Sieve(now, longAgo);
         String partition = null;
         for (Row row : rows) {
             if (!Lines.partitionOf(row.key()).equals(partition)) {
@@ -133,10 +142,13 @@ public final class LineKeeper {
     private final class Sieve {
         final List<RowHead> dead = new ArrayList<>();
         final long now;
+        final long surelyPast;
         List<Lines.Extent> erased = List.of();
 
-        Sieve(long now) {
+        /** @param surelyPast a value that has ended since then is only hidden, as the clock may be wrong */
+        Sieve(long now, long surelyPast) {
             this.now = now;
+            this.surelyPast = surelyPast;
         }
 
         /** Turns to a partition, and gives those of its erasures of ranges that no other makes needless. */
@@ -153,11 +165,12 @@ public final class LineKeeper {
         }
 
         boolean keeps(Row row) {
-            boolean isDead = row.lineEndMicros() <= now || (!erased.isEmpty() && isHidden(Lines.Extent.of(row)));
-            if (isDead && dead.size() < MOST_FORGOTTEN) {
+            boolean isErased = !erased.isEmpty() && isHidden(Lines.Extent.of(row));
+            boolean mayGo = isErased || row.lineEndMicros() <= (Lines.isValue(row) ? surelyPast : now);
+            if (mayGo && dead.size() < MOST_FORGOTTEN) {
                 dead.add(row.head());
             }
-            return !isDead;
+            return !isErased && row.lineEndMicros() > now;
         }
 
         private boolean isHidden(Lines.Extent extent) {

@@ -14,7 +14,7 @@ import java.util.Optional;
 /**
  * How the catalog's partitions lie in a shard. All rows of a partition share a hash, and so lie together in the order of their
  * keys, after the partition's erasures of ranges. A row's stamp is its timestamp. An erasure of one key is a row of that key,
- * which outranks a value of the same stamp. Every row says when it ends, and each replica forgets it then.
+ * which outranks a value of the same stamp. Every row says when it ends, and each replica hides it then.
  */
 public final class Lines {
     static final Call<Read, Page> READ =
@@ -24,12 +24,16 @@ public final class Lines {
     private static final long VALUE_TAG = 1;
     private static final long ERASURE_TAG = 2;
 
-    /** @param limit of values. Erasures do not count */
+    /**
+     * @param limit of values. Erasures do not count
+     * @param isFleeting whether all of the partition's values end. They can be made again, and one that has ended must not outrank the next
+     */
     record Read(
             @Tag(1) Shard shard,
             @Tag(2) String partition,
             @Tag(3) String from,
-            @Tag(4) int limit) {}
+            @Tag(4) int limit,
+            @Tag(5) boolean isFleeting) {}
 
     /**
      * @param rows all of the partition's erasures of ranges, and then the other rows that were asked for

@@ -46,6 +46,11 @@ public interface StoreLimits {
         return Duration.ofMinutes(30);
     }
 
+    /** How long the catalog only hides a value that has ended, in case its clock is ahead. */
+    default Duration endedRowsStay() {
+        return Duration.ofDays(2);
+    }
+
     /** A replica reads, or fetches, at most this many keys in one go. */
     default int keysAtOnce() {
         return 1024;
