@@ -8,11 +8,12 @@ const commandOf = p => fs.readFileSync(`/proc/${now(p).pid}/cmdline`, 'utf8').sp
 
 /** Gives its address for /readyz. It ends with this case. */
 function startOnCopy(p) {
-  const [java, ...words] = commandOf(p), file = words[words.indexOf('--config') + 1], config = JSON.parse(fs.readFileSync(file, 'utf8'));
+  const [java] = commandOf(p), file = `${dir}/conf/${p.name}/node.json`, config = JSON.parse(fs.readFileSync(file, 'utf8'));
   signal(p, 'SIGSTOP');
   try { execFileSync('cp', ['-a', p.dataDir, `${p.dataDir}.copy`]); } finally { signal(p, 'SIGCONT'); }
   fs.writeFileSync(`${dir}/copy.json`, JSON.stringify({...config, data: `${p.dataDir}.copy`, address: `${p.address}:7001`, http: `${p.address}:7081`}));
-  const copy = spawn(java, words.map(word => word === file ? `${dir}/copy.json` : word), {stdio: 'ignore'});
+  fs.writeFileSync(`${dir}/copy.args`, fs.readFileSync(`${dir}/conf/${p.name}/java.args`, 'utf8').replace(file, `${dir}/copy.json`));
+  const copy = spawn(java, [`@${dir}/copy.args`], {stdio: 'ignore'});
   process.on('exit', () => copy.kill('SIGKILL'));
   return {url: `http://${p.address}:7081`, end: () => new Promise(done => copy.once('exit', done).kill('SIGKILL'))};
 }

@@ -84,6 +84,7 @@ final class StorageProcess {
     static void run(StorageConfig config, Clock wall) throws IOException, InterruptedException {
         CompletableFuture<String> signalled = StopSignal.listen();
         Path data = Path.of(config.data());
+        RocksDisks.refuseOldFolder(data);
         FolderLock.take(Files.isDirectory(data) ? data : Files.createDirectories(data), LOCK_PATIENCE);
         try (JsonLogs logs = new JsonLogs(config.name(), config.site());
                 NettyLoop loop = new NettyLoop(wall)) {

@@ -161,13 +161,20 @@ public final class NodeMonitor {
                 : new NodeStatus(
                         node.name(),
                         node.site(),
-                        report.isReady() ? NodeStatus.UP : NodeStatus.CATCHING_UP,
+                        stateOf(report),
                         new NodeStatus.Figures(
                                 report.usedBytes(),
                                 report.freeBytes(),
                                 report.rowsPerSecond(),
                                 report.compacting(),
                                 report.setAside()));
+    }
+
+    private static String stateOf(NodeCalls.Report report) {
+        if (report.replicas().stream().anyMatch(NodeCalls.ReplicaReport::hasFailed)) {
+            return NodeStatus.DOWN;
+        }
+        return report.isReady() ? NodeStatus.UP : NodeStatus.CATCHING_UP;
     }
 
     /** By the ring's weakest group. A ring that has none yet counts as whole. */

@@ -3,7 +3,7 @@ package dev.decant.server.monitoring;
 /**
  * A storage node, as it reports itself.
  *
- * @param state {@link #UP}, {@link #CATCHING_UP}, or {@link #DOWN}, which is also how a node beyond a cut looks
+ * @param state {@link #UP}, {@link #CATCHING_UP}, or {@link #DOWN}, which is also how a node looks that is beyond a cut or has a failed disk
  */
 public record NodeStatus(String name, String site, String state, Figures figures) {
     public static final String UP = "up";

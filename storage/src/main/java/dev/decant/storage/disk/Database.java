@@ -45,6 +45,7 @@ final class Database {
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     private final AtomicInteger users = new AtomicInteger();
     private final CompletableFuture<DiskFailure> failure = new CompletableFuture<>();
+    private final HungReads reads = new HungReads();
     private volatile boolean isClosed;
 
     Database(RocksEngine engine, Path folder, DiskProfile profile, boolean isNew) throws RocksDBException {
@@ -109,6 +110,18 @@ final class Database {
         }
     }
 
+    /** For a use that may wait for the disk to read. */
+    <T> T read(Use<T> use) {
+        return reads.watch(() -> use(use));
+    }
+
+    /** Fails the database, so that its replica stops voting and its node says why. */
+    void lookForHungRead() {
+        if (reads.isAnyHung()) {
+            fail(Failures.passing("a read in " + folder + " does not end"));
+        }
+    }
+
     void run(Action action) {
         use(it -> {
             action.on(it);
@@ -158,9 +171,17 @@ final class Database {
 
     /** Moves all that is in the write buffers into files, and waits for that. */
     void flush() {
+        flush(true);
+    }
+
+    void beginFlush() {
+        flush(false);
+    }
+
+    private void flush(boolean waits) {
         run(it -> {
             try (FlushOptions now = new FlushOptions()) {
-                it.flush(now.setWaitForFlush(true).setAllowWriteStall(true), handles);
+                it.flush(now.setWaitForFlush(waits).setAllowWriteStall(true), handles);
             }
         });
     }

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -69,7 +68,7 @@ final class FileWatch {
     }
 
     private Set<String> missing(RocksDB rocks) throws RocksDBException, IOException {
-        Set<String> needed = new HashSet<>(List.of(Identity.FILE));
+        Set<String> needed = new HashSet<>();
         for (String path : rocks.getLiveFiles(false).files) {
             // The options are only ever written.
             if (!path.startsWith("/OPTIONS")) {

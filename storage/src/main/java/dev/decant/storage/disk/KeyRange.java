@@ -30,10 +30,11 @@ record KeyRange(Column column, byte[] from, byte[] to) {
 
     /** Of the snapshot, or else of the present. The rows of tables are only passed through, and stay out of the cache. */
     void scan(Database database, @Nullable Snapshot snapshot, BiPredicate<byte[], byte[]> visitor) {
-        database.run(rocks -> {
-            if (isEmpty()) {
-                return;
-            }
+        if (isEmpty()) {
+            database.requireUsable();
+            return;
+        }
+        database.read(rocks -> {
             try (Slice end = new Slice(to);
                     ReadOptions options = new ReadOptions();
                     RocksIterator rows = rocks.newIterator(
@@ -47,6 +48,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
                 }
                 // An iterator that meets a damaged block just ends.
                 rows.status();
+                return true;
             }
         });
     }

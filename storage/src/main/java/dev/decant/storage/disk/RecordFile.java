@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -42,6 +43,10 @@ final class RecordFile {
                     return flaw;
                 }
             }
+        } catch (FileSystemException unopened) {
+            throw unopened;
+        } catch (IOException e) {
+            throw Failures.passing("while reading " + file + ": " + e.getMessage());
         }
     }
 

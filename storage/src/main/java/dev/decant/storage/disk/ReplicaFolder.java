@@ -2,11 +2,11 @@ package dev.decant.storage.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.store.port.DiskFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -16,17 +16,20 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
     private static final byte[] OWNER = "owner".getBytes(UTF_8);
     private static final String OPENING = "opening";
 
+    /** Without an identity beside it, it says that the folder was still being made, and holds nothing. */
+    static final String UNFINISHED = "unfinished";
+
     Database open(RocksEngine engine, Proof proof) throws IOException, RocksDBException {
-        if (Folders.names(path).isEmpty()) {
+        List<String> names = Folders.names(path);
+        if (names.isEmpty() || (names.contains(UNFINISHED) && !names.contains(Identity.FILE))) {
             proof.dropNote();
             return create(engine, proof);
         }
-        if (!identity.isOn(path)) {
-            throw Failures.damaged(path.resolve(Identity.FILE) + " is missing or damaged");
-        }
+        // The file only spares another's folder the opening. The database says whose it is, too.
+        boolean isNamed = identity.isOn(path);
         // On a full disk, this may be the room that the opening needs.
         Folders.deleteAll(path.resolve(Staging.FOLDER));
-        for (String name : Folders.names(path)) {
+        for (String name : names) {
             if (name.endsWith(".log")) {
                 RecordFile.wholeBytes(path.resolve(name));
             }
@@ -45,6 +48,10 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
             if (!found.reaches(Tally.of(database).lastIngest())) {
                 throw Failures.damaged("the MANIFEST in " + path + " has lost an ingest that later writes rely on");
             }
+            if (!isNamed) {
+                identity.putOn(path);
+            }
+            Files.deleteIfExists(path.resolve(UNFINISHED));
             Files.delete(path.resolve(OPENING));
             Folders.sync(path);
         });
@@ -65,23 +72,24 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
         return found;
     }
 
-    /** The identity comes last, so a folder that a kill has left half made counts as damaged. */
     private Database create(RocksEngine engine, Proof proof) throws IOException, RocksDBException {
         Folders.create(path);
-        try {
-            Database database = new Database(engine, path, profile, true);
-            return prepare(database, proof, rocks -> {
-                try (WriteOptions options = new WriteOptions()) {
-                    rocks.put(database.own(), options.setSync(true), OWNER, identity.bytes());
-                }
-                identity.putOn(path);
-            });
-        } catch (RocksDBException | DiskFailure e) {
-            if (Failures.of(e).kind() == DiskFailure.Kind.PASSING) {
-                Folders.deleteAll(path);
+        Files.write(path.resolve(UNFINISHED), new byte[0]);
+        for (String name : Folders.names(path)) {
+            if (!name.equals(UNFINISHED)) {
+                Folders.deleteAll(path.resolve(name));
             }
-            throw e;
         }
+        Folders.sync(path);
+        Database database = new Database(engine, path, profile, true);
+        return prepare(database, proof, rocks -> {
+            try (WriteOptions options = new WriteOptions()) {
+                rocks.put(database.own(), options.setSync(true), OWNER, identity.bytes());
+            }
+            identity.putOn(path);
+            Files.delete(path.resolve(UNFINISHED));
+            Folders.sync(path);
+        });
     }
 
     private Database prepare(Database database, Proof proof, Database.Action claim) {

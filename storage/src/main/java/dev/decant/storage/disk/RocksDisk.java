@@ -36,14 +36,15 @@ final class RocksDisk implements Disk {
     private volatile boolean isClosing;
     private volatile long usedBytes;
 
-    RocksDisk(Database database, Proof proof, DiskThreads threads, DiskActivity activity) throws IOException {
+    RocksDisk(Database database, Proof proof, DiskThreads threads, Room room, DiskActivity activity)
+            throws IOException {
         this.database = database;
         this.proof = proof;
         this.noteAtOpening = proof.note();
         this.threads = threads;
         this.activity = activity;
         this.hasTables = database.profile() != DiskProfile.CATALOG;
-        this.writer = new SyncWriter(database, proof, activity);
+        this.writer = new SyncWriter(database, proof, room, activity);
         this.staging = new Staging(database, writer, threads.chores(), activity);
         this.reclaimer = new SpaceReclaimer(database, writer);
         this.smallFiles = new SmallFiles(database, SmallFiles.MANY);
@@ -158,11 +159,17 @@ final class RocksDisk implements Disk {
         return usedBytes;
     }
 
-    /** Sets {@link #usedBytes}. The write buffers stand for the write-ahead log, which has the same rows. */
+    /** Sets {@link #usedBytes}, and gives the write buffers' part of it. They stand for the write-ahead log, which has the same rows. */
     long measure() {
-        usedBytes = database.use(rocks -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size")
-                + rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables"));
-        return usedBytes;
+        long buffered = database.use(rocks -> rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables"));
+        usedBytes = buffered + database.use(rocks -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
+        return buffered;
+    }
+
+    /** One thread calls it, twice a second. */
+    void lookForStall() {
+        writer.lookForStall();
+        database.lookForHungRead();
     }
 
     @Override

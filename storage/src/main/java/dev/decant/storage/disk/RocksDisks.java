@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 
 /**
- * A node's data folder. It has the files {@code identity} and {@code note}, a folder for each replica in {@code replicas/},
+ * A node's data folder. It has the files {@code identity}, {@code note} and {@code note.spare}, a folder for each replica in {@code replicas/},
  * and in {@code aside/} those that were found damaged.
  */
 public final class RocksDisks implements Disks, AutoCloseable {
@@ -28,14 +28,16 @@ public final class RocksDisks implements Disks, AutoCloseable {
 
     static final String ASIDE = "aside";
 
-    private static final String NOTE = "note";
     private static final String DELETED = "deleted";
 
     private final Path folder;
     private final Proofs proofs;
     private final Executor loop;
     private final DiskActivity activity;
-    private final Optional<byte[]> note;
+    private final NoteFile note;
+    private final Optional<byte[]> noteAtStart;
+    private final Room room;
+    private final BadSectors badSectors = new BadSectors(System::nanoTime);
     private final RocksEngine engine;
     private final DiskThreads threads;
     private final Upkeep upkeep;
@@ -60,18 +62,31 @@ public final class RocksDisks implements Disks, AutoCloseable {
         claim(folder, Identity.ofNode(setup.node, setup.site));
         Folders.deleteAll(folder.resolve(DELETED));
         proofs.dropOrphans();
-        note = CheckedFile.read(folder.resolve(NOTE));
+        note = new NoteFile(folder);
+        noteAtStart = note.latest();
+        room = new Room(folder);
         RocksLibrary.load();
         engine = new RocksEngine(setup.memoryBytes, setup.cores);
         threads = new DiskThreads(loop, setup.cores);
-        upkeep = new Upkeep(engine, budget, activity, open.values(), folder);
+        upkeep = new Upkeep(engine, budget, activity, open.values(), folder, room, note);
+    }
+
+    /**
+     * It needs no lock, which the old node may still hold.
+     *
+     * @throws DiskFailure if the folder is that of a release before 0.3.0
+     */
+    public static void refuseOldFolder(Path folder) {
+        if (Stream.of("commitlog", "data/system_schema", "system_schema")
+                .anyMatch(it -> Files.exists(folder.resolve(it)))) {
+            throw Failures.foreign(
+                    folder + " is the folder of a node on Cassandra, whose files this node cannot read."
+                            + " Leave it to that node, give this one an empty folder, and move the tables with `decant upgrade`");
+        }
     }
 
     private static void claim(Path folder, Identity node) throws IOException {
-        if (Stream.of("commitlog", "data/system_schema").anyMatch(it -> Files.exists(folder.resolve(it)))) {
-            throw Failures.foreign(folder + " is the folder of a node on Cassandra, whose files this node cannot read."
-                    + " Leave it to that node, and give this one an empty folder");
-        }
+        refuseOldFolder(folder);
         Folders.create(folder);
         if (!node.isOn(folder)) {
             node.putOn(folder);
@@ -97,27 +112,30 @@ public final class RocksDisks implements Disks, AutoCloseable {
             disk.database()
                     .onFailure(failure -> loop.execute(() -> {
                         if (!disk.isClosing()) {
-                            onFailure.accept(failure);
+                            onFailure.accept(badSectors.judge(failure));
                         }
                     }));
             return disk;
         });
     }
 
-    private RocksDisk openLocked(long cluster, ReplicaId replica, boolean cold) throws IOException, RocksDBException {
+    private RocksDisk openLocked(long cluster, ReplicaId replica, boolean cold) throws IOException {
         Proof proof = proofs.take(cluster, replica, folder);
         Database database = null;
         try {
             database = new ReplicaFolder(
                             folderOf(replica), Identity.ofReplica(cluster, replica), DiskProfile.of(replica, cold))
                     .open(engine, proof);
-            return new RocksDisk(database, proof, threads, activity);
+            return new RocksDisk(database, proof, threads, room, activity);
         } catch (IOException | RocksDBException | RuntimeException e) {
             if (database != null) {
                 database.close();
             }
             proof.close();
-            throw e;
+            if (e instanceof RuntimeException bug && !(e instanceof DiskFailure)) {
+                throw bug;
+            }
+            throw badSectors.judge(Failures.of(e));
         }
     }
 
@@ -157,14 +175,13 @@ public final class RocksDisks implements Disks, AutoCloseable {
 
     @Override
     public Optional<byte[]> note() {
-        return note;
+        return noteAtStart;
     }
 
     @Override
     public CompletableFuture<Void> keepNote(byte[] next) {
-        return inTurn(NOTE, () -> {
-                    Folders.create(folder);
-                    CheckedFile.write(folder.resolve(NOTE), next);
+        return inTurn(note, () -> {
+                    note.keep(next);
                     return true;
                 })
                 .thenAccept(kept -> {});
@@ -172,7 +189,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
 
     @Override
     public Space space() {
-        return upkeep.space();
+        return room.space();
     }
 
     @Override

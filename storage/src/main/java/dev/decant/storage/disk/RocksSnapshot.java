@@ -27,7 +27,7 @@ final class RocksSnapshot implements DiskSnapshot {
     public Optional<byte[]> get(Column column, byte[] key) {
         enter();
         try {
-            return database.use(rocks -> {
+            return database.read(rocks -> {
                 try (ReadOptions options = new ReadOptions()) {
                     return Optional.ofNullable(rocks.get(database.handle(column), options.setSnapshot(snapshot), key));
                 }

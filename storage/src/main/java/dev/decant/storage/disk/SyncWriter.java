@@ -47,6 +47,7 @@ final class SyncWriter {
 
     private final Database database;
     private final Proof proof;
+    private final Room room;
     private final DiskActivity activity;
     private final WriteOptions synced = new WriteOptions().setSync(true);
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
@@ -59,7 +60,8 @@ final class SyncWriter {
     private @Nullable Uncounted lookedAt;
     private int looksAtIt;
 
-    SyncWriter(Database database, Proof proof, DiskActivity activity) {
+    SyncWriter(Database database, Proof proof, Room room, DiskActivity activity) {
+        this.room = room;
         this.database = database;
         this.proof = proof;
         this.activity = activity;
@@ -123,6 +125,7 @@ final class SyncWriter {
             rocks.write(synced, batch);
             proof.count(tally.sum());
             end(write);
+            room.wrote(batch.getDataSize());
         }
     }
 

@@ -3,8 +3,8 @@ package dev.decant.storage.disk;
 import dev.decant.budget.Pools;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.port.DiskFailure;
-import dev.decant.store.port.Disks;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -30,18 +30,27 @@ final class Upkeep implements AutoCloseable {
     private static final long NANOS_PER_BYTE = 10;
 
     private static final long LEAST_BYTES_PER_SECOND = 4 << 20;
+    private static final long LEAST_ROOM_TO_COMPACT = 16 << 20;
+    private static final int LOOKS_BETWEEN_TRIES = 20;
+
+    /** With less room than this, write buffers of some size are flushed, since their rows count twice until then. */
+    private static final long TIGHT_BYTES = 64 << 20;
+
+    private static final long LEAST_FLUSHED_BYTES = 4 << 20;
 
     private final RocksEngine engine;
     private final CompactionBudget budget;
     private final DiskActivity activity;
     private final Collection<RocksDisk> disks;
     private final File dataFolder;
-    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3, Pools.named("disk-upkeep"));
+    private final Room room;
+    private final NoteFile note;
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(5, Pools.named("disk-upkeep"));
     private final Set<RocksDisk> halted = new HashSet<>();
     private long chargedBytes;
     private long countedRows;
     private long countedAt = System.nanoTime();
-    private volatile Disks.Space space;
+    private int looksHaltedForRoom;
     private volatile Disks.Load load = Disks.Load.NONE;
 
     /** @param disks a view of those that are open */
@@ -50,27 +59,32 @@ final class Upkeep implements AutoCloseable {
             CompactionBudget budget,
             DiskActivity activity,
             Collection<RocksDisk> disks,
-            Path dataFolder) {
+            Path dataFolder, Room room, NoteFile note) {
+this.dataFolder = dataFolder.toFile();
         this.engine = engine;
         this.budget = budget;
         this.activity = activity;
         this.disks = disks;
-        this.dataFolder = dataFolder.toFile();
-        this.space = new Disks.Space(0, this.dataFolder.getUsableSpace());
+        this.room = room;
+        this.note = note;
     }
 
     void start() {
-        every(Duration.ofMillis(500), () -> {
-            forEachDisk(disk -> disk.writer().lookForStall());
-            paceCompaction();
-        });
+        paceCompaction();
+        every(Duration.ofMillis(500), () -> forEachDisk(RocksDisk::lookForStall));
+        every(Duration.ofMillis(500), this::paceCompaction);
+        every(Duration.ofSeconds(10), this::mendNote);
         every(Duration.ofSeconds(1), this::watch);
         every(Duration.ofSeconds(2), this::measureLoad);
         every(Duration.ofSeconds(1), this::reclaim);
     }
 
-    Disks.Space space() {
-        return space;
+    void mendNote() {
+        try {
+            note.mend();
+        } catch (IOException e) {
+            LOG.warn("cannot write its note again: {}", e.toString());
+        }
     }
 
     Disks.Load load() {
@@ -111,13 +125,14 @@ final class Upkeep implements AutoCloseable {
         chargedBytes += compacted;
         budget.charge(compacted * NANOS_PER_BYTE);
         boolean isHeld = budget.isHeld();
+        boolean lacksRoom = lacksRoomToCompact();
         AtomicBoolean isAnyFarBehind = new AtomicBoolean();
         halted.removeIf(RocksDisk::isClosing);
-        if (isHeld || compacted > 0 || !halted.isEmpty()) {
+        if (isHeld || lacksRoom || compacted > 0 || !halted.isEmpty()) {
             forEachDisk(disk -> {
                 boolean isFarBehind = isFarBehind(disk.database());
                 isAnyFarBehind.compareAndSet(false, isFarBehind);
-                if (isHeld && !isFarBehind) {
+                if (lacksRoom || (isHeld && !isFarBehind)) {
                     if (halted.add(disk)) {
                         disk.database().run(RocksDB::abortAllCompactions);
                     }
@@ -127,7 +142,19 @@ final class Upkeep implements AutoCloseable {
             });
         }
         long allowed = Math.max(LEAST_BYTES_PER_SECOND, (long) (budget.cores() * 1e9 / NANOS_PER_BYTE));
-        engine.paceCompaction(isAnyFarBehind.get() ? RocksEngine.UNLIMITED : allowed);
+        // It writes no more than it reads, so at this pace it is halted before it has filled the disk.
+        long safe = Math.max(LEAST_BYTES_PER_SECOND, room.usableBytes() / 2);
+        engine.paceCompaction(Math.min(safe, isAnyFarBehind.get() ? RocksEngine.UNLIMITED : allowed));
+    }
+
+    /** Nobody can say beforehand how much a compaction will write. One that is halted deletes that, and is tried again later. */
+    private boolean lacksRoomToCompact() {
+        room.measure();
+        if (room.usableBytes() < LEAST_ROOM_TO_COMPACT) {
+            looksHaltedForRoom = LOOKS_BETWEEN_TRIES;
+        }
+        looksHaltedForRoom = Math.max(0, looksHaltedForRoom - 1);
+        return looksHaltedForRoom > 0;
     }
 
     private static boolean isFarBehind(Database database) {
@@ -141,11 +168,18 @@ final class Upkeep implements AutoCloseable {
 
     private void watch() {
         AtomicLong used = new AtomicLong();
+        AtomicLong buffered = new AtomicLong();
+        boolean isTight = room.space().freeBytes() < TIGHT_BYTES;
         forEachDisk(disk -> {
             disk.watch().look(false);
-            used.addAndGet(disk.measure());
+            long unflushed = disk.measure();
+            buffered.addAndGet(unflushed);
+            used.addAndGet(disk.usedBytes());
+            if (isTight && unflushed > LEAST_FLUSHED_BYTES && unflushed < room.usableBytes()) {
+                disk.database().beginFlush();
+            }
         });
-        space = new Disks.Space(used.get(), dataFolder.getUsableSpace());
+        room.count(used.get(), buffered.get());
     }
 
     private void forEachDisk(Consumer<RocksDisk> action) {

@@ -90,7 +90,7 @@ class DamagedFilesTest {
         List<Path> files = machine.files("(?!staging).*");
         assertThat(files).hasSizeGreaterThan(7);
         for (Path file : files) {
-            boolean matters = !file.getFileName().toString().matches("LOCK|IDENTITY|OPTIONS.*");
+            boolean matters = !file.getFileName().toString().matches("LOCK|IDENTITY|identity|OPTIONS.*");
             assertThat(after(() -> Files.delete(file)) != Outcome.WHOLE)
                     .as("%s", file)
                     .isEqualTo(matters);
@@ -98,7 +98,7 @@ class DamagedFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {LOG, ROWS, MANIFEST, "CURRENT", "identity"})
+    @ValueSource(strings = {LOG, ROWS, MANIFEST, "CURRENT"})
     void aByteIsFlipped(String kind) throws IOException {
         ingest("m");
         write("z", 1);
@@ -136,6 +136,32 @@ class DamagedFilesTest {
         for (Path file : machine.files("IDENTITY|OPTIONS.*")) {
             assertThat(after(() -> flip(file, 3))).isEqualTo(Outcome.WHOLE);
         }
+    }
+
+    /** Or one flipped byte would cost an only replica all its rows. */
+    @Test
+    void aDamagedIdentityIsWrittenAgain() throws IOException {
+        shutDown();
+        Path file = last("identity");
+        byte[] whole = Files.readAllBytes(file);
+
+        assertThat(after(() -> flip(file, 3))).isEqualTo(Outcome.WHOLE);
+        assertThat(file).hasBinaryContent(whole);
+    }
+
+    @Test
+    void aFolderThatAKillLeftHalfMadeIsMadeAgainButNotOneThatWasFinished() throws IOException {
+        shutDown();
+        Harm mark = () -> Files.createFile(machine.replica().resolve(ReplicaFolder.UNFINISHED));
+        assertThat(after(mark)).isEqualTo(Outcome.WHOLE);
+        assertThat(machine.files(ReplicaFolder.UNFINISHED)).isEmpty();
+
+        assertThat(after(() -> {
+                    mark.apply();
+                    Files.delete(last("identity"));
+                    Files.delete(last("CURRENT"));
+                }))
+                .isEqualTo(Outcome.OLD);
     }
 
     @Test
@@ -293,7 +319,7 @@ class DamagedFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {ROWS, MANIFEST, "CURRENT", "identity"})
+    @ValueSource(strings = {ROWS, MANIFEST, "CURRENT"})
     void aFileIsLostWhileItRuns(String kind) throws IOException {
         disk.watch().look(true);
         Files.delete(last(kind));

@@ -50,7 +50,7 @@ class RocksDisksTest {
     void theFolderOfAnotherNodeOrOfCassandraIsLeftAsItIs() throws IOException {
         assertRefused(() -> machine.disksOf("n2", machine.data), "belongs to node n1 of site a, in format");
         Files.createDirectories(folder.resolve("old/commitlog"));
-        assertRefused(() -> machine.disksOf("n1", folder.resolve("old")), "a node on Cassandra");
+        assertRefused(() -> machine.disksOf("n1", folder.resolve("old")), "`decant upgrade`");
         assertThat(Folders.names(folder.resolve("old"))).containsExactly("commitlog");
     }
 
@@ -69,6 +69,21 @@ class RocksDisksTest {
         assertRefused(machine::open, "belongs to replica " + neighbour);
         Files.write(machine.replica().resolve("identity"), identity);
         assertRefused(machine::open, "belongs to replica " + neighbour);
+        Files.delete(machine.replica().resolve("identity"));
+        assertRefused(machine::open, "belongs to replica " + neighbour);
+    }
+
+    @Test
+    void theNoteOutlivesTheLossOfEitherCopyAndThatCopyIsWrittenAgain() throws IOException {
+        byte[] note = Rows.bytes("the charter");
+        await(machine.disks.keepNote(note));
+
+        for (String copy : List.of("note", "note.spare", "note")) {
+            Files.write(machine.data.resolve(copy), new byte[20]);
+            machine.restart(true);
+            assertThat(machine.disks.note()).contains(note);
+            machine.disks.upkeep().mendNote();
+        }
     }
 
     @Test

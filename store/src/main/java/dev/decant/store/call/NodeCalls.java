@@ -56,7 +56,12 @@ public final class NodeCalls {
         }
     }
 
-    /** @param waitingFor why it does not vote, or empty if it does */
+    /**
+     * @param waitingFor why it does not vote, or empty if it does
+     * @param hasFailed whether that is its disk, so that it is not even catching up
+     */
     public record ReplicaReport(
-            @Tag(1) ReplicaId id, @Tag(2) String waitingFor) {}
+            @Tag(1) ReplicaId id,
+            @Tag(2) String waitingFor,
+            @Tag(3) boolean hasFailed) {}
 }

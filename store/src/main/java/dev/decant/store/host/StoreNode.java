@@ -118,7 +118,9 @@ public final class StoreNode implements Network.Service {
     public NodeCalls.Report report() {
         List<NodeCalls.ReplicaReport> reports = hosted.entrySet().stream()
                 .map(it -> new NodeCalls.ReplicaReport(
-                        it.getKey(), it.getValue().replica().waitingFor()))
+                        it.getKey(),
+                        it.getValue().replica().waitingFor(),
+                        it.getValue().replica().hasFailed()))
                 .toList();
         String waitingFor = reports.stream()
                 .map(NodeCalls.ReplicaReport::waitingFor)

@@ -66,7 +66,7 @@ public interface StoreLimits {
         return 64 << 20;
     }
 
-    /** A replica takes no rows while its disk has less room than this. */
+    /** A replica takes no rows of tables while its disk has less room than this, and a share of what it holds. */
     default long leastFreeBytes() {
         return 32 << 20;
     }

@@ -140,8 +140,9 @@ final class Backstop {
                         PeerCalls.AUDIT,
                         new PeerCalls.Audit(shard, from, own.next, own.digest),
                         core.limits().callTimeout())
-                .thenCompose(answer ->
-                        mend(shard, answer).thenApply(done -> answer.body().next()));
+                .thenCompose(answer -> mend(shard, answer)
+                        .thenCompose(done -> replace(shard, own.corrupt, answer))
+                        .thenApply(done -> answer.body().next()));
     }
 
     private CompletableFuture<Void> mend(Shard shard, Answer<Audited> answer) {
@@ -163,6 +164,14 @@ final class Backstop {
                     }
                     return intake.obtain(sifted.lacking());
                 });
+    }
+
+    /** The head of a corrupt row may be right, so it does not count as lacking. A merge prefers the intact cell of a version. */
+    private CompletableFuture<Void> replace(Shard shard, List<Key> corrupt, Answer<Audited> answer) {
+        List<RowHead> intact = answer.body().heads().stream()
+                .filter(it -> corrupt.contains(it.key()))
+                .toList();
+        return new Intake(core, links, answer).fetch(Intake.entries(shard, Origin.REPEATED, intact));
     }
 
     /** It blocks. */

@@ -87,7 +87,8 @@ final class Intake {
                                 CompletableFuture.allOf(store(sifted.unlogged, List.of()), fetch(sifted.lacking))));
     }
 
-    private CompletableFuture<Void> fetch(List<Entry> lacking) {
+    /** Whether this replica seems to lack them or not. */
+    CompletableFuture<Void> fetch(List<Entry> lacking) {
         int[] next = {0};
         return Async.repeatWhile(
                 () -> next[0] < lacking.size(),

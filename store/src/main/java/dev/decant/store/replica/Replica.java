@@ -27,6 +27,7 @@ public final class Replica {
     private final ProtocolLoop loop;
     private @Nullable Opening opening;
     private String trouble = NOT_OPEN;
+    private boolean hasFailed;
     private boolean isStopped;
     private int failures;
     private int failedClones;
@@ -60,6 +61,11 @@ public final class Replica {
             return trouble;
         }
         return opening.shown == null ? opening.progress.get() : opening.shown.waitingFor();
+    }
+
+    /** From a failure of its disk that no rebuilding cures, until the disk has been opened and read again. */
+    public boolean hasFailed() {
+        return hasFailed;
     }
 
     /** Done once every change that was queued before is synced or can no longer land, also one of a run that has just ended. */
@@ -134,6 +140,7 @@ public final class Replica {
                     .now(() -> ReplicaState.read(context.self().id().group(), snapshot))
                     .whenComplete((state, failure) -> snapshot.close())
                     .thenCompose(state -> {
+                        hasFailed &= isEnding;
                         if (state.isHalfCloned()) {
                             discardClone("its node stopped");
                             return Async.done();
@@ -225,6 +232,7 @@ public final class Replica {
                 end(() -> Async.bestEffort(Async.call(
                         () -> context.ports().disks().setAside(context.self().id()))));
             } else {
+                hasFailed = true;
                 trouble = switch (failure.kind()) {
                             case PASSING -> "its disk has failed: ";
                             case DAMAGED -> "its folder is damaged, and no other replica can rebuild it: ";

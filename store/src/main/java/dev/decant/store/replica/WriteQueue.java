@@ -3,7 +3,9 @@ package dev.decant.store.replica;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.format.Group;
 import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.Disks;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,6 +56,9 @@ final class WriteQueue {
         final Queue<Change> ready = new ArrayDeque<>();
         long bytes;
     }
+
+    private static final long MOST_KEPT_BYTES = 512 << 20;
+    private static final int KEPT_SHARE = 50;
 
     private final ReplicaContext context;
     private final GuardedDisk disk;
@@ -127,9 +132,15 @@ final class WriteQueue {
         return lanes.computeIfAbsent(kind, it -> new Lane());
     }
 
-    /** Rows are refused before the disk is quite full, since a write that fails closes it, for reads too. */
+    /**
+     * Rows are refused before the disk is quite full, since a write that fails closes it, for reads too. The catalog's go on for
+     * longer: without leases nothing is read, and without facts no table is deleted.
+     */
     void requireRoom() {
-        if (context.ports().disks().space().freeBytes() < context.limits().leastFreeBytes()) {
+        Disks.Space space = context.ports().disks().space();
+        long least = context.limits().leastFreeBytes();
+        long forCompaction = Math.min(MOST_KEPT_BYTES, space.usedBytes() / KEPT_SHARE);
+        if (space.freeBytes() < (Group.isCatalog(state.group()) ? least / 8 : least + forCompaction)) {
             throw new Unavailable("its disk is full");
         }
     }

@@ -242,6 +242,18 @@ class FollowingTest {
         group.loop.pass(ofSeconds(30));
         assertThat(group.events).contains(Event.CORRUPT_ROW);
         assertThat(group.node(3).has(SHARD, rotten)).isFalse();
+
+        Row sound = group.rows("flipped", 1, 10).get(0);
+        byte[] cell = sound.cell().clone();
+        cell[cell.length - 1] ^= 1;
+        for (int i = 0; i < 6; i++) {
+            Row held = i == 4 ? new Row(sound.key(), sound.micros(), cell) : sound;
+            group.loop.await(group.node(i).run().load(List.of(new Piece(SHARD, List.of(held))), Optional.empty()));
+        }
+        ReplicaCalls.Read read = new ReplicaCalls.Read(SHARD, List.of(sound.key()), false);
+        assertThat(group.node(4).ask(ReplicaCalls.READ, read).rows()).noneMatch(Row::isIntact);
+        group.loop.pass(ofMinutes(2));
+        assertThat(group.node(4).ask(ReplicaCalls.READ, read).rows()).containsExactly(sound);
     }
 
     @Test
