@@ -10,7 +10,11 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.server.StoreConfig;
+import dev.decant.protocol.row.Row;
 import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.NodeRef;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.catalog.StoreClient;
@@ -115,14 +119,54 @@ public final class DirectStore implements AutoCloseable {
     public List<Unpurged> unpurgedShards() {
         List<Unpurged> found = new ArrayList<>();
         for (long id : loop.await(store.directory()::groupIds)) {
-            for (Holder holder : loop.await(() -> store.directory().group(id))
-                    .candidatesIn(store.access().site())) {
+            for (Holder holder : holdersOf(id)) {
                 inventoryOf(holder)
                         .forEach(held -> found.add(new Unpurged(
                                 holder.node().name(), held.shard(), held.state(), hasRows(holder, held.shard()))));
             }
         }
         return found;
+    }
+
+    /** Those that it has not purged. It asks no other node's replicas. */
+    public List<Shard> shardsOn(ClusterProcess node) {
+        return loop.await(() -> store.directory().groupIdsOf(node.name())).stream()
+                .flatMap(id -> holdersOf(id).stream())
+                .filter(it -> it.node().name().equals(node.name()))
+                .flatMap(it -> inventoryOf(it).stream())
+                .map(TransferCalls.Held::shard)
+                .toList();
+    }
+
+    /** In this site. */
+    public List<Holder> holdersOf(long group) {
+        return loop.await(() -> store.directory().group(group)).candidatesIn(store.access().site());
+    }
+
+    /** What that one replica holds. It refuses unless it votes and has the shard. */
+    public List<Row> rowsOn(Holder holder, Shard shard) {
+        List<Row> rows = new ArrayList<>();
+        for (Optional<Key> next = Optional.of(Key.first(shard.range().from())); next.isPresent(); ) {
+            ReplicaCalls.Found page =
+                    ask(holder, ReplicaCalls.SCAN, new ReplicaCalls.Scan(shard, next.get(), shard.range().to(), 1000, false));
+            rows.addAll(page.rows());
+            next = page.next();
+        }
+        return rows;
+    }
+
+    public LogVector vectorOf(Holder holder) {
+        return ask(holder, ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of())).vector();
+    }
+
+    /** Gives one node of the catalog the operator's word. */
+    public void tellToGoOn(ClusterProcess node) {
+        NodeRef ref = holdersOf(Group.CATALOG).stream()
+                .map(Holder::node)
+                .filter(it -> it.name().equals(node.name()))
+                .findAny()
+                .orElseThrow();
+        loop.await(() -> store.quorums().peers().call(ref, NodeCalls.GO_ON, Call.NOTHING, PATIENCE));
     }
 
     private List<TransferCalls.Held> inventoryOf(Holder holder) {

@@ -4,6 +4,7 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
@@ -80,9 +81,11 @@ public final class Replica {
         }
     }
 
+    /** A site goes on without the rows of its own catalog, as it does after the loss of its disks. */
     private boolean mayBeOnlyCopy() {
-        return context.roster().group().seats() == 1
-                && context.roster().otherSites().isEmpty();
+        Group group = context.roster().group();
+        boolean isOfOneSite = Group.isCatalog(group.id()) && group.id() != Group.CATALOG;
+        return !isOfOneSite && group.seats() == 1 && context.roster().otherSites().isEmpty();
     }
 
     private void record(Event event, String detail) {
