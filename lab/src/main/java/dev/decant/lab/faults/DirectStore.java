@@ -10,16 +10,15 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.server.StoreConfig;
-import dev.decant.protocol.row.Row;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
-import dev.decant.store.format.Group;
-import dev.decant.store.format.NodeRef;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.port.Network;
@@ -140,15 +139,18 @@ public final class DirectStore implements AutoCloseable {
 
     /** In this site. */
     public List<Holder> holdersOf(long group) {
-        return loop.await(() -> store.directory().group(group)).candidatesIn(store.access().site());
+        return loop.await(() -> store.directory().group(group))
+                .candidatesIn(store.access().site());
     }
 
     /** What that one replica holds. It refuses unless it votes and has the shard. */
     public List<Row> rowsOn(Holder holder, Shard shard) {
         List<Row> rows = new ArrayList<>();
         for (Optional<Key> next = Optional.of(Key.first(shard.range().from())); next.isPresent(); ) {
-            ReplicaCalls.Found page =
-                    ask(holder, ReplicaCalls.SCAN, new ReplicaCalls.Scan(shard, next.get(), shard.range().to(), 1000, false));
+            ReplicaCalls.Found page = ask(
+                    holder,
+                    ReplicaCalls.SCAN,
+                    new ReplicaCalls.Scan(shard, next.get(), shard.range().to(), 1000, false));
             rows.addAll(page.rows());
             next = page.next();
         }
@@ -156,7 +158,8 @@ public final class DirectStore implements AutoCloseable {
     }
 
     public LogVector vectorOf(Holder holder) {
-        return ask(holder, ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of())).vector();
+        return ask(holder, ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of()))
+                .vector();
     }
 
     /** Gives one node of the catalog the operator's word. */

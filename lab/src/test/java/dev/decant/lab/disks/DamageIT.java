@@ -12,8 +12,6 @@ import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.load.RetryingCalls;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +43,8 @@ class DamageIT extends SiteCases {
             int size = (int) Files.size(file);
             switch (this) {
                 case DELETED -> Files.delete(file);
-                case FLIPPED -> assertThat(DataFolderFaults.flip(file, size / 2, 1)).isTrue();
+                case FLIPPED ->
+                    assertThat(DataFolderFaults.flip(file, size / 2, 1)).isTrue();
                 case ZEROED -> zero(file, Math.min(20, size), size);
                 case END_ZEROED -> zero(file, Math.max(0, size - 4000), Math.max(0, size - 1300));
             }
@@ -110,7 +109,9 @@ class DamageIT extends SiteCases {
 
         startAlone(a);
 
-        assertThat(logs.events(SET_ASIDE)).as("an old disk is not a damaged one").isEmpty();
+        assertThat(logs.events(SET_ASIDE))
+                .as("an old disk is not a damaged one")
+                .isEmpty();
     }
 
     /** It runs for too short a time afterwards to be sure to notice. */
@@ -193,8 +194,18 @@ class DamageIT extends SiteCases {
     void aReplicaThatMissedAFillDoesNotTakeADamagedFile() throws IOException {
         table.writeEverywhere();
         kill(c);
-        Move move = answerOf(() -> client(0).moves().start(table.name, MoveRequest.to("cold", 1).held(), table.name).execute());
-        await("the copy", () -> answerOf(() -> client(0).moves().get(table.name, move.id()).execute()).state() == Move.State.CONSISTENT);
+        Move move = answerOf(() -> client(0)
+                .moves()
+                .start(table.name, MoveRequest.to("cold", 1).held(), table.name)
+                .execute());
+        await(
+                "the copy",
+                () -> answerOf(() -> client(0)
+                                        .moves()
+                                        .get(table.name, move.id())
+                                        .execute())
+                                .state()
+                        == Move.State.CONSISTENT);
         table.watch(move.to().id());
         restart(a);
         harm(table.filesOn(a, ROWS), Harm.FLIPPED);
@@ -252,7 +263,9 @@ class DamageIT extends SiteCases {
         ProcessLogs logs = logOf(b);
         try {
             start(b);
-            await("the refusal", () -> logs.contain("belongs to replica " + table.folderOn(a).getFileName()));
+            await(
+                    "the refusal",
+                    () -> logs.contain("belongs to replica " + table.folderOn(a).getFileName()));
 
             assertThat(tried(() -> table.rowsOn(b))).isEmpty();
             assertThat(folder.files(".*")).isEqualTo(foreign);
@@ -285,7 +298,9 @@ class DamageIT extends SiteCases {
         try {
             start(node);
 
-            assertThatThrownBy(() -> awaitReady(node)).isInstanceOf(ClusterException.class).hasMessageContaining(why);
+            assertThatThrownBy(() -> awaitReady(node))
+                    .isInstanceOf(ClusterException.class)
+                    .hasMessageContaining(why);
             assertThat(folder.files(".*")).isEqualTo(foreign);
         } finally {
             kill(node);
@@ -324,7 +339,8 @@ class DamageIT extends SiteCases {
 
     /** Nobody can give it a row until it has answered or refused. Then it must come back by itself, with all of them. */
     private void startAlone(ClusterProcess node) {
-        ClusterProcess[] others = List.of(a, b, c).stream().filter(it -> !it.equals(node)).toArray(ClusterProcess[]::new);
+        ClusterProcess[] others =
+                List.of(a, b, c).stream().filter(it -> !it.equals(node)).toArray(ClusterProcess[]::new);
         cluster.cut(node.site());
         pause(others);
         start(node);
@@ -339,7 +355,9 @@ class DamageIT extends SiteCases {
     private Path writeAndFlush(ClusterProcess node) {
         table.writeEverywhere();
         restart(node);
-        List<Path> files = table.filesOn(node, ROWS).stream().filter(it -> it.toFile().length() > 100_000).toList();
+        List<Path> files = table.filesOn(node, ROWS).stream()
+                .filter(it -> it.toFile().length() > 100_000)
+                .toList();
         return files.get(files.size() - 1);
     }
 
@@ -364,6 +382,8 @@ class DamageIT extends SiteCases {
     }
 
     private static Path largest(List<Path> files) {
-        return files.stream().max(Comparator.comparing(it -> it.toFile().length())).orElseThrow();
+        return files.stream()
+                .max(Comparator.comparing(it -> it.toFile().length()))
+                .orElseThrow();
     }
 }

@@ -22,7 +22,9 @@ class RestartsIT extends SiteCases {
         MetadataPartition ofSite = MetadataPartition.ofSite(table.name);
         kill(c);
         table.write(100);
-        answerOf(() -> store.write(ofSite, new MetadataRow("a", 1, new byte[1])).thenApply(done -> true).join());
+        answerOf(() -> store.write(ofSite, new MetadataRow("a", 1, new byte[1]))
+                .thenApply(done -> true)
+                .join());
         kill(a, b);
         cluster.emptyDisk(a.name());
 
@@ -162,7 +164,8 @@ class RestartsIT extends SiteCases {
         List<ProcessLogs> logs = Stream.of(nodes).map(this::logOf).toList();
         start(nodes);
         String other = cluster.sites().get(1);
-        logs.forEach(log -> await("a wait for " + other, () -> log.events("not-ready").stream().anyMatch(it -> it.contains(other))));
+        logs.forEach(log -> await(
+                "a wait for " + other, () -> log.events("not-ready").stream().anyMatch(it -> it.contains(other))));
     }
 
     /** Leaves the rows in the other site alone. */

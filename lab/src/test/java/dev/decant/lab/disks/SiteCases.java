@@ -69,7 +69,8 @@ abstract class SiteCases {
                         .servers(1)
                         .movers(1)
                         .nodeHeapMiB(256));
-        List<ClusterProcess> nodes = cluster.processes(Role.STORAGE, cluster.sites().get(0));
+        List<ClusterProcess> nodes =
+                cluster.processes(Role.STORAGE, cluster.sites().get(0));
         a = nodes.get(0);
         b = nodes.get(1);
         c = nodes.get(2);
@@ -109,7 +110,10 @@ abstract class SiteCases {
         private List<Holder> holders;
 
         Sample(String placement) {
-            String storage = answerOf(() -> client(0).tables().create(name, placement, 1).execute()).primary().id();
+            String storage = answerOf(
+                            () -> client(0).tables().create(name, placement, 1).execute())
+                    .primary()
+                    .id();
             answerOf(() -> client(1).tables().get(name).execute());
             // Every replica has the shard before any fault comes.
             write(1);
@@ -138,7 +142,10 @@ abstract class SiteCases {
                 documents.put("k" + i, "{\"x\":\"" + Base64.getEncoder().encodeToString(noise) + "\"}");
                 puts.add(Op.put(name, "k" + i, documents.get("k" + i)));
             }
-            await("a write", () -> answerOf(() -> client(0).batch(puts).execute()).stream().allMatch(Op.Result::succeeded));
+            await(
+                    "a write",
+                    () -> answerOf(() -> client(0).batch(puts).execute()).stream()
+                            .allMatch(Op.Result::succeeded));
             await("the other site", () -> read(1).equals(Optional.of(List.copyOf(documents.values()))));
         }
 
@@ -157,10 +164,13 @@ abstract class SiteCases {
 
         /** Nothing if any read fails. A document that is not found is an empty text. */
         Optional<List<String>> read(int site) {
-            List<Op> gets = documents.keySet().stream().map(key -> Op.get(name, key)).toList();
+            List<Op> gets =
+                    documents.keySet().stream().map(key -> Op.get(name, key)).toList();
             return tried(() -> client(site).batch(gets).execute())
                     .filter(all -> all.stream().allMatch(it -> it.status() < 500))
-                    .map(all -> all.stream().map(it -> it.succeeded() ? it.json() : "").toList());
+                    .map(all -> all.stream()
+                            .map(it -> it.succeeded() ? it.json() : "")
+                            .toList());
         }
 
         /** From the very first answer on. */
@@ -188,9 +198,14 @@ abstract class SiteCases {
         }
 
         private void assertAreAll(ClusterProcess node, List<Row> found) {
-            assertThat(found.stream().map(it -> UTF_8.decode(it.document()).toString()).sorted().toList()
+            assertThat(found.stream()
+                            .map(it -> UTF_8.decode(it.document()).toString())
+                            .sorted()
+                            .toList()
                             .equals(documents.values().stream().sorted().toList()))
-                    .as("%s has each of %d documents as it was last written, among its %d rows", node.name(), documents.size(), found.size())
+                    .as(
+                            "%s has each of %d documents as it was last written, among its %d rows",
+                            node.name(), documents.size(), found.size())
                     .isTrue();
         }
 
@@ -203,8 +218,8 @@ abstract class SiteCases {
         }
 
         int logsKnownTo(ClusterProcess node) {
- return answerOf(() -> store.vectorOf(holderOn(node))).logs().size();
-}
+            return answerOf(() -> store.vectorOf(holderOn(node))).logs().size();
+        }
 
         Path folderOn(ClusterProcess node) {
             return Path.of(node.dataDir(), "replicas", holderOn(node).id().toString());
@@ -276,7 +291,9 @@ abstract class SiteCases {
     }
 
     static void await(String what, BooleanSupplier condition) {
-        assertThat(RetryingCalls.await(PATIENCE, condition)).as("waited for " + what).isTrue();
+        assertThat(RetryingCalls.await(PATIENCE, condition))
+                .as("waited for " + what)
+                .isTrue();
     }
 
     static <T> T answerOf(Supplier<T> call) {

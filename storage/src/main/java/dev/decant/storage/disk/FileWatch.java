@@ -70,8 +70,8 @@ final class FileWatch {
     private Set<String> missing(RocksDB rocks) throws RocksDBException, IOException {
         Set<String> needed = new HashSet<>();
         for (String path : rocks.getLiveFiles(false).files) {
-            // The options are only ever written.
-            if (!path.startsWith("/OPTIONS")) {
+            // The options are only ever written, and an opening writes CURRENT again.
+            if (!path.startsWith("/OPTIONS") && !path.equals("/CURRENT")) {
                 needed.add(path.substring(1));
             }
         }

@@ -7,18 +7,35 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** How far a database's MANIFEST reached at some moment. RocksDB takes one that has lost its last records for whole. */
 record ManifestEnd(long number, long length) {
     private static final String PREFIX = "MANIFEST-";
+    private static final String NAME = PREFIX + "[0-9]{1,10}";
 
     static ManifestEnd of(Path folder) throws IOException {
         String name = new String(Files.readAllBytes(folder.resolve("CURRENT")), UTF_8).strip();
-        if (!name.matches(PREFIX + "[0-9]{1,10}")) {
+        if (!name.matches(NAME)) {
             throw Failures.damaged(folder.resolve("CURRENT") + " names no MANIFEST");
         }
         return new ManifestEnd(Long.parseLong(name.substring(PREFIX.length())), Files.size(folder.resolve(name)));
+    }
+
+    /** CURRENT only names the MANIFEST. If there is just one, its loss or damage need not cost the folder. */
+    static void mendCurrent(Path folder) throws IOException {
+        List<String> manifests =
+                Folders.names(folder).stream().filter(it -> it.matches(NAME)).toList();
+        if (manifests.size() != 1) {
+            return;
+        }
+        Path current = folder.resolve("CURRENT");
+        byte[] right = (manifests.get(0) + "\n").getBytes(UTF_8);
+        if (!Files.exists(current) || !Arrays.equals(Files.readAllBytes(current), right)) {
+            Folders.replace(current, right);
+        }
     }
 
     /** It may end in a compaction's record that is not synced yet, and a loss of power would then look like damage. */

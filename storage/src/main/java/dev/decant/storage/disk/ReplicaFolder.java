@@ -34,6 +34,7 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
                 RecordFile.wholeBytes(path.resolve(name));
             }
         }
+        ManifestEnd.mendCurrent(path);
         ManifestEnd found = manifestBeforeOpening();
         if (!found.reaches(proof.manifest())) {
             proof.dropNote();

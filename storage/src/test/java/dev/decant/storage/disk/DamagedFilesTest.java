@@ -90,7 +90,7 @@ class DamagedFilesTest {
         List<Path> files = machine.files("(?!staging).*");
         assertThat(files).hasSizeGreaterThan(7);
         for (Path file : files) {
-            boolean matters = !file.getFileName().toString().matches("LOCK|IDENTITY|identity|OPTIONS.*");
+            boolean matters = !file.getFileName().toString().matches("LOCK|IDENTITY|identity|CURRENT|OPTIONS.*");
             assertThat(after(() -> Files.delete(file)) != Outcome.WHOLE)
                     .as("%s", file)
                     .isEqualTo(matters);
@@ -98,7 +98,7 @@ class DamagedFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {LOG, ROWS, MANIFEST, "CURRENT"})
+    @ValueSource(strings = {LOG, ROWS, MANIFEST})
     void aByteIsFlipped(String kind) throws IOException {
         ingest("m");
         write("z", 1);
@@ -139,14 +139,29 @@ class DamagedFilesTest {
     }
 
     /** Or one flipped byte would cost an only replica all its rows. */
-    @Test
-    void aDamagedIdentityIsWrittenAgain() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "CURRENT"})
+    void aFileThatHoldsNoRowsIsWrittenAgain(String name) throws IOException {
         shutDown();
-        Path file = last("identity");
-        byte[] whole = Files.readAllBytes(file);
+        Path file = last(name);
 
-        assertThat(after(() -> flip(file, 3))).isEqualTo(Outcome.WHOLE);
-        assertThat(file).hasBinaryContent(whole);
+        for (int at = 0; at < 16; at++) {
+            int flipped = at;
+            assertThat(after(() -> flip(file, flipped))).isEqualTo(Outcome.WHOLE);
+        }
+        assertThat(CheckedFile.read(last("identity"))).isPresent();
+    }
+
+    /** The later may be one that a kill has left half written. */
+    @Test
+    void withoutCurrentNeitherOfTwoManifestsIsBelieved() throws IOException {
+        shutDown();
+
+        assertThat(after(() -> {
+                    Files.copy(last(MANIFEST), machine.replica().resolve("MANIFEST-999999"));
+                    Files.delete(last("CURRENT"));
+                }))
+                .isEqualTo(Outcome.DAMAGED);
     }
 
     @Test
@@ -319,7 +334,7 @@ class DamagedFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {ROWS, MANIFEST, "CURRENT"})
+    @ValueSource(strings = {ROWS, MANIFEST})
     void aFileIsLostWhileItRuns(String kind) throws IOException {
         disk.watch().look(true);
         Files.delete(last(kind));

@@ -85,7 +85,9 @@ public final class Replica {
     private boolean mayBeOnlyCopy() {
         Group group = context.roster().group();
         boolean isOfOneSite = Group.isCatalog(group.id()) && group.id() != Group.CATALOG;
-        return !isOfOneSite && group.seats() == 1 && context.roster().otherSites().isEmpty();
+        return !isOfOneSite
+                && group.seats() == 1
+                && context.roster().otherSites().isEmpty();
     }
 
     private void record(Event event, String detail) {
