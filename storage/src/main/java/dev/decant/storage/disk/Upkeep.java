@@ -59,8 +59,10 @@ final class Upkeep implements AutoCloseable {
             CompactionBudget budget,
             DiskActivity activity,
             Collection<RocksDisk> disks,
-            Path dataFolder, Room room, NoteFile note) {
-this.dataFolder = dataFolder.toFile();
+            Path dataFolder,
+            Room room,
+            NoteFile note) {
+        this.dataFolder = dataFolder.toFile();
         this.engine = engine;
         this.budget = budget;
         this.activity = activity;
