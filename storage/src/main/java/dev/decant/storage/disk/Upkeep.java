@@ -3,6 +3,7 @@ package dev.decant.storage.disk;
 import dev.decant.budget.Pools;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.Disks;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
