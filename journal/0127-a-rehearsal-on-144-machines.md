@@ -3,7 +3,7 @@
 A rehearsal on 144 virtual machines in four sites, with round trips of 70 to 200 ms between sites and 2 ms inside one. All had 2 cores and
 8 GiB, except 12 with 6 cores, which held the catalog or made load. They were set up from the release archive with `decant deploy render`, without TLS.
 Their network runs through tunnels on their own cores, and their processors differ by up to a factor of two. **Each figure is from one run**, of
-minutes, so the JIT is in all of them. The raw figures are in [scale.json](../docs/scale.json).
+minutes, so the JIT is in all of them. The raw figures are in scale.json (`docs/scale.json` at 8daf97dd).
 
 All of this is from before mirror writes were dropped, moves began at a rate, and hints paced themselves (journals 0101 and 0110 to 0112), and before hedges stopped multiplying the work of a ring that is behind (0120). It has not been repeated.
 
@@ -14,7 +14,7 @@ In short: the coordination scales to 600 servers and 70,000 tables. Clients do n
 Rings of 12, 24 and 48 nodes at commit 6099a94, each with one machine for a server and a mover, and one for load, for every three nodes.
 Each moved 64 tables, of 0.5, 1 and 2 GB in all.
 
-![Moves and requests against storage nodes](../docs/scale.png)
+Moves and requests against storage nodes (`docs/scale.png` at 8daf97dd)
 
 | storage nodes | 12 | 24 | 48 | 48 over 12 (target 3.4) |
 | --- | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 **Problem.** Only a round over every table moved "sites agree up to". On 24 machines it stood still for 36 minutes with 5.8 GB, and over 1.5 PB a round would take years. The trail (0101) found recent writes
 sooner, but it had gaps by design, so nothing could rest on it. Storage nodes now keep change logs, which are either whole or say that they are not.
 
-**What it is now** is in [docs/repair.md](../docs/repair.md). The trail, its hook in every write, the alarms, the watch for restarted nodes, the 16 buckets and the urgent round are gone.
+**What it is now** is in docs/repair.md (`docs/repair.md` at 8daf97dd). The trail, its hook in every write, the alarms, the watch for restarted nodes, the 16 buckets and the urgent round are gone.
 
 ## Who reads which log
 

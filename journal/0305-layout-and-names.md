@@ -30,7 +30,7 @@ two lines, and `flush` meant two things. They also noticed that a lease needs on
 
 Three things keep their old names:
 
-- **What is stored**, since a new name would be a new format. [The formats](../docs/formats.md#stored-names) lists those.
+- **What is stored**, since a new name would be a new format. [The formats](../protocol/FORMATS.md#stored-names) lists those.
 - **The field `newsAgeSeconds`** of `GET /v1/status`, as clients read it. The metric beside it is now `decant_site_report_age_seconds`.
 - **The pacing classes** (`Governor`, `Pace`, `Convoy`, `Breaks`), which are to be replaced.
 

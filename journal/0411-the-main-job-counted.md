@@ -1,7 +1,7 @@
 # The main job, counted
 
 **The number is 68 MB/s, against a target of 100: missed.** It is 6.6 times a6d72fd's on the same machines, and it broke none of the count's limits.
-All figures are in [rig.json](../docs/results/rig.json), and [the plot](../docs/results/rig.svg) shows the run. The same 56 machines were kept for two hours, and four builders joined them for the second.
+All figures are in rig.json (`docs/results/rig.json` at 8daf97dd), and the plot (`docs/results/rig.svg` at 8daf97dd) shows the run. The same 56 machines were kept for two hours, and four builders joined them for the second.
 
 ## The run
 

@@ -4,7 +4,7 @@
 A node cannot tell such a statement from a client's, so its budget ([0400](0400-one-budget-on-each-node.md)) could neither charge nor hold it. Every document went through the mover, and all rows of a statement crossed between sites if one differed.
 And the mover needed two paces of its own, steered by clients' latency, which still left `rush` failing and `backlog` marginal ([0281](0281-four-limits-on-time.md)).
 
-**What it is now** is in [docs/repair.md](../docs/repair.md#a-push). `KeyRepair`, `Pace`, `RepairThrottle` and a move's early settling beside its load are gone, and a round comes every 10 s, not every minute.
+**What it is now** is in docs/repair.md (`docs/repair.md` at 8daf97dd). `KeyRepair`, `Pace`, `RepairThrottle` and a move's early settling beside its load are gone, and a round comes every 10 s, not every minute.
 The mechanisms are fewer, but the code is not shorter: repair and hints grew by about 280 lines, for the nodes' part.
 
 | option | |
@@ -44,7 +44,7 @@ Two sites 80 ms apart, each with three `hot` nodes of 4 cores, 5.8 GB, and 3,000
 | failed requests, and violations | none of 5.4 million, and none |
 
 So writes were 1.8 times slower, within the target of 2 but not in each window. In the other site, which was quieter, the three windows had 18, 27 and 49 ms against about 15 later, and that is probably over 2.
-These are periods one after another, which [the rig](../docs/rig.md#the-count) warns against. A node went from about 1.1 cores to 1.8.
+These are periods one after another, which [the rig](../lab/RIG.md#the-count) warns against. A node went from about 1.1 cores to 1.8.
 
 Only the sender had paid, by a guess for each write. With four sites three would send to one at once. There was time to spare, so a replica now charges 150 µs for each row that differs before it answers, and writes are of 32 KiB, not up to 256.
 **The cut was not measured again with that**, nor on four sites.

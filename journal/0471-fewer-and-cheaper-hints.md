@@ -1,7 +1,7 @@
 # Fewer hints, and cheaper ones
 
 **Problem.** Each node steered its hints by their round trips ([0101](0101-settling-after-a-cut.md)), with 200 lines and a dozen constants, outside any budget. After an import they drained at 0.3 MB/s, and after a cut `rush` mostly failed all the same.
-The rig showed that round trips follow the hosts' noise ([docs/rig.md](../docs/rig.md)).
+The rig showed that round trips follow the hosts' noise ([docs/rig.md](../lab/RIG.md)).
 
 **Now** a node sends at most 500 hints or 2 MiB a second to each peer, within its budget, and none in a hold. A fixed limit remains because no sender's budget can see the receiver.
 

@@ -1,6 +1,6 @@
 # A frozen coordinator counted late answers
 
-**How it showed.** By reading; [storage](../docs/storage.md) admitted the first half. It has no case on real processes.
+**How it showed.** By reading; storage (`docs/storage.md` at 8daf97dd) admitted the first half. It has no case on real processes.
 
 **Cause.** A node that has lost its disk waits one request's timeout before it pulls, so that every write which it acknowledged has reached its other replica, or has failed. But a timeout of Cassandra's only ends a wait.
 A coordinator that is frozen finds both answers on waking, and takes them. So replica A acknowledges, loses its disk and catches up; B gets the write after that; and the client is told that two disks have what only one has.

@@ -1,6 +1,6 @@
 # The promises, checked again
 
-Someone who wrote none of the fixes held them to [the promises](../docs/promises.md), with the outside checker that is described there. It starts every node as its own process, and records what clients and operators
+Someone who wrote none of the fixes held them to [the promises](../lab/PROMISES.md), with the outside checker that is described there. It starts every node as its own process, and records what clients and operators
 send and get under up to three faults at once. Then it lets the cluster settle, retires a site, and judges the record. **No rule was broken in seven runs.** Each had a new seed, none was repeated, and none is left out here.
 
 | commit | seed | shape | minutes of faults | requests | of which failed | moves | faults | verdict |

@@ -9,6 +9,6 @@
 - It could look for a row of its own, and wait if that is gone. But a disk from just after that row was written has it, and lacks a server that registered later. The mover then reads exactly what it would read had that server never started.
 - It could wait a whole lease in every handshake. But the same loss can take the announcement before any server has read it, and they go on renewing their leases.
 
-Only the node can know that its disk is old, and stock nodes do not judge their disks (X10). With such a node answering, no quorum read of any table can be trusted either. The [recipe for stock nodes](../docs/storage.md) now says how long to keep them away.
+Only the node can know that its disk is old, and stock nodes do not judge their disks (X10). With such a node answering, no quorum read of any table can be trusted either. The recipe for stock nodes (`docs/storage.md` at 8daf97dd) now says how long to keep them away.
 
 X22 is closed ([0667](0667-a-replacement-that-surfaces-late.md)).

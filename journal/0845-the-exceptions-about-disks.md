@@ -1,6 +1,6 @@
 # The exceptions about disks, one by one
 
-X3 to X10 of [the promises](../docs/promises.md) are all about a node that has lost something. This is where each stands, and why.
+X3 to X10 of [the promises](../lab/PROMISES.md) are all about a node that has lost something. This is where each stands, and why.
 
 | exception | verdict |
 | --- | --- |
@@ -24,5 +24,5 @@ An older inventory is behind its number in `run.dir`. After a reboot the node ca
 **Synced writes that a disk drops.** A running node serves a row from memory until it is in an SSTable, and every read of that is checked. So it meets a dropped block as damage. The commit log is read only at a start, where the cases above apply.
 
 **Stock nodes.** A coordinator picks the replicas of a quorum, and a client can neither name them nor keep one out. All it can do is to ask for every replica, and then one paused node stops every read (S1).
-So only whoever starts the node can keep it from voting, which is what the recipes of [the storage page](../docs/storage.md#on-rings-that-you-already-have) do. They are still untested.
+So only whoever starts the node can keep it from voting, which is what the recipes of the storage page (`docs/storage.md` at 8daf97dd) do. They are still untested.
 One of them had the fault of 0841, as it always repaired within the site. It no longer does.

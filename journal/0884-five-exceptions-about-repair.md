@@ -1,6 +1,6 @@
 # Five exceptions about repair
 
-How X12, X15, X16, X21 and X25 of [the promises](../docs/promises.md) stand, and why.
+How X12, X15, X16, X21 and X25 of [the promises](../lab/PROMISES.md) stand, and why.
 
 **X12.** The clocks are in [0881](0881-no-right-clock-in-any-site.md). Its other two parts give no wrong answer: R3 speaks of acknowledged writes, so not of one that failed.
 And a site that loses rows unnoticed has met a fault of X5 or X6, of which no time can know.

@@ -27,7 +27,7 @@ Four altered copies of the record each still fail: the document in neither table
 
 ## Seen, and no violation
 
-- In 9211 one site had a node paused for 174 s, beside one that had lost its power. Meanwhile each of the other two sites had two nodes come back unproven or damaged. They waited for the paused node, as [storage.md](../docs/storage.md) says they must,
+- In 9211 one site had a node paused for 174 s, beside one that had lost its power. Meanwhile each of the other two sites had two nodes come back unproven or damaged. They waited for the paused node, as storage.md (`docs/storage.md` at 8daf97dd) says they must,
   so all three sites were short of a quorum at once, for over two minutes. All had caught up 18 s after it woke. That is what the rule for two unproven replicas costs.
 - In 9212 hints reached an emptied node before it knew any token, and Cassandra logged 57 `IndexOutOfBoundsException`s in that moment. The node then caught up.
 

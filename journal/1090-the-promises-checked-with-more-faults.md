@@ -1,6 +1,6 @@
 # The promises, checked with more faults
 
-An outside tester, who wrote none of the fixes, recorded clients under faults on f0b0f3be, and judged the record against [the promises](../docs/promises.md). **No promise was broken.** Each run had a new seed, none was repeated, and none is left out.
+An outside tester, who wrote none of the fixes, recorded clients under faults on f0b0f3be, and judged the record against [the promises](../lab/PROMISES.md). **No promise was broken.** Each run had a new seed, none was repeated, and none is left out.
 Four used the check of [0990](0990-the-promises-checked-on-four-sites.md) as it was first written. The others used a new copy, with six more rules and 17 more faults from the known bugs, each drawn at least once.
 
 | seed | check | sites × nodes, rings | faults | minutes | requests | of which failed | moves |

@@ -1,6 +1,6 @@
 # The promises, checked before and after the last fixes
 
-Outside testers, who wrote none of the fixes, recorded clients under faults and judged the record against [the promises](../docs/promises.md). **No run lost a write or gave a wrong answer.** None was repeated, and none is left out.
+Outside testers, who wrote none of the fixes, recorded clients under faults and judged the record against [the promises](../lab/PROMISES.md). **No run lost a write or gave a wrong answer.** None was repeated, and none is left out.
 The *copy* of the check adds reserved writes with late repeats, puts that are given up, second starts, wrong node clocks, and old or empty disks across a site. Its new rules were never seen to fail.
 
 | seed | commit | check, shape | requests | verdict |

@@ -1,6 +1,6 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. [The documents](../docs/architecture.md) say what is true now, and these files how it came about.
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. The documents (`docs/architecture.md` at 8daf97dd) say what is true now, and these files how it came about.
 
 A file is not rewritten when the code changes. So those before 0305 mostly **use old names** for classes, modules and ideas, and [0305](0305-layout-and-names.md) has the table of old and new ones.
 

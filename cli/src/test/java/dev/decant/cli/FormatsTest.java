@@ -50,7 +50,7 @@ class FormatsTest {
 
         assertThat(formats)
                 .as(
-                        "a released format may change only with its version (docs/formats.md); then run with -Dformats.update")
+                        "a released format may change only with its version (protocol/FORMATS.md); then run with -Dformats.update")
                 .containsExactlyInAnyOrderElementsOf(Files.readAllLines(GOLDEN));
     }
 

@@ -25,7 +25,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code cluster.json}, on which outside checkers rely: see docs/api.md.
+ * {@code cluster.json}, on which outside checkers rely: see docs/cli.md.
  *
  * @param ca the path of the certificate that clients should trust, or null without TLS
  * @param rings the ring of each placement

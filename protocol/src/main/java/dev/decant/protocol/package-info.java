@@ -1,5 +1,5 @@
 /**
- * The rules that Decant's promises rest on, on the JDK alone. The words are defined in docs/glossary.md.
+ * The rules that Decant's promises rest on, on the JDK alone. The words are defined in docs/concepts.md.
  *
  * <h2>The order in which to read it</h2>
  *

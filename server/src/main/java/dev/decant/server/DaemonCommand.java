@@ -30,7 +30,7 @@ public abstract class DaemonCommand implements Callable<Integer> {
 
     private final ServerProcess.Role role;
 
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = "See docs/configuration.md.")
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "See docs/deploy.md.")
     private Path file;
 
     @Option(names = "--name", paramLabel = "NAME", description = "Unique in the site, and the same after a restart.")

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** Every scenario, and the cluster that it needs. docs/guarantees.md says what each shows. */
+/** Every scenario, and the cluster that it needs. lab/README.md says what each shows. */
 public enum Scenario {
     GHOST_PROMOTION(ScenarioClusterShape.REPLICAS, GhostPromotion::run),
     STALE_SERVERS(ScenarioClusterShape.RINGS, PausedProcesses::staleServers),

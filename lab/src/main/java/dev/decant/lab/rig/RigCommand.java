@@ -5,6 +5,6 @@ import picocli.CommandLine.Command;
 /** {@code decant lab rig}. */
 @Command(
         name = "rig",
-        description = "Count how fast batches move under traffic, on machines of your own. See docs/rig.md.",
+        description = "Count how fast batches move under traffic, on machines of your own. See lab/RIG.md.",
         subcommands = {RigCpuCommand.class, RigRunCommand.class, RigReportCommand.class})
 public final class RigCommand {}

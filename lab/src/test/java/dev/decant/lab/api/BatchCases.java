@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** docs/batches.md. */
+/** docs/moving.md. */
 abstract class BatchCases {
     private final Sites sites;
     private final LocalCluster cluster;

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.UUID;
 
 /**
- * A plan file, as docs/batches.md describes it.
+ * A plan file, as docs/moving.md describes it.
  *
  * @param digest of the moves alone, so that comments and spacing may change
  * @param problems every line that could not be read. Such lines are not among the moves

@@ -1,2 +1,2 @@
-/** Scripted runs, written as transcripts. docs/simulator.md has the language. */
+/** Scripted runs, written as transcripts. sim/README.md has the language. */
 package dev.decant.sim.story;
