@@ -136,13 +136,6 @@ public class WorkBudget {
         return new NodeLoad(node, percent(requests), percent(share()), percent(network), queue.waiting());
     }
 
-    /** For a node that is stopping, and waits for its compactions to notice. */
-    public synchronized void lift() {
-        policy = new BackgroundPolicy(Long.MAX_VALUE, 100, Long.MAX_VALUE, 0);
-        queue.setCores(Double.POSITIVE_INFINITY);
-        queue.holdFor(Duration.ZERO);
-    }
-
     /** Sets the pace anew. After {@link #start} that happens by itself. */
     public void sample() {
         // They are read outside the lock, which a node's loop takes too.

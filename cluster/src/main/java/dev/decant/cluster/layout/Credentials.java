@@ -44,10 +44,6 @@ public record Credentials(String token, List<String> storageSecrets, Optional<Ce
         return new Credentials(secretIn(folder.resolve("token")), secrets, authority);
     }
 
-    public String storageSecret() {
-        return storageSecrets.get(0);
-    }
-
     public boolean secure() {
         return authority.isPresent();
     }

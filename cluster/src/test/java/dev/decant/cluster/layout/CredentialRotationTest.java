@@ -22,15 +22,17 @@ class CredentialRotationTest {
         for (int step = 1; step <= 3; step++) {
             assertThat(CredentialRotation.advance(folder).toString()).startsWith("step " + step);
             Credentials after = Credentials.keptIn(folder, true);
-            assertThat(after.storageSecrets()).contains(before.storageSecret());
-            assertThat(before.storageSecrets()).contains(after.storageSecret());
+            assertThat(after.storageSecrets()).contains(before.storageSecrets().get(0));
+            assertThat(before.storageSecrets()).contains(after.storageSecrets().get(0));
             assertThat(Files.readString(folder.resolve(CertificateAuthority.TRUSTED))
                             .contains(firstAuthority))
                     .isEqualTo(step < 3);
             before = after;
         }
 
-        assertThat(before.storageSecrets()).hasSize(1).doesNotContain(first.storageSecret());
+        assertThat(before.storageSecrets())
+                .hasSize(1)
+                .doesNotContain(first.storageSecrets().get(0));
         assertThat(before.token()).isEqualTo(first.token());
     }
 

@@ -141,10 +141,6 @@ public final class RepairRequests {
     }
 
     /** For one site's writes, in all placements. */
-    public CompletableFuture<RepairWatermark> agreementOf(String site) {
-        return agreementOf(site, Optional.empty());
-    }
-
     public CompletableFuture<RepairWatermark> agreementOf(String site, Optional<Instant> askedAt) {
         return agreement.ofSite(site, askedAt).thenApply(all -> RepairWatermark.ofAll(all.values().stream()));
     }

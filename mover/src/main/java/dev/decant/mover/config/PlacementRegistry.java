@@ -64,11 +64,6 @@ public final class PlacementRegistry {
         return List.copyOf(known.values());
     }
 
-    /** Full names, as everywhere but in what operators send and see. */
-    public List<String> names() {
-        return List.copyOf(known.keySet());
-    }
-
     /** The names of those that take new storages. */
     public List<String> open() {
         return opened().map(Placement::name).toList();

@@ -5,7 +5,6 @@ import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
-import dev.decant.protocol.port.Unavailable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -94,11 +93,5 @@ public final class MoveTask {
 
     public boolean isWanted() {
         return wanted.getAsBoolean();
-    }
-
-    void requireWanted() {
-        if (!isWanted()) {
-            throw new Unavailable("the work is no longer wanted");
-        }
     }
 }
