@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.access.Token;
@@ -16,6 +18,7 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Backend;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -180,6 +183,24 @@ class TokensTest {
         // As from a replica that missed all of it, once the erasure is forgotten.
         world.await(ports.metadata().write(PARTITION, List.of(new MetadataRow(asIssued.key(), 3, asIssued.value()))));
         assertThat(world.await(two.check(issued.secret()))).isEmpty();
+    }
+
+    @Test
+    void manyIssuesAtOnceShareTheirReadsOfAllTokens() {
+        int[] settled = {0};
+        MetadataStore counting = (MetadataStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {MetadataStore.class}, (self, method, arguments) -> {
+                    settled[0] += method.getName().equals("settle") ? 1 : 0;
+                    return method.invoke(ports.metadata(), arguments);
+                });
+        Tokens tokens = new Tokens(ports.loop(), counting, ports.loop().random(), null);
+
+        List<Tokens.Issued> all = world.await(Async.map(
+                IntStream.range(0, 256).boxed().toList(),
+                i -> tokens.issue(request("app-" + i, Optional.empty()), ALICE)));
+
+        assertThat(all).allMatch(Tokens.Issued::everywhere);
+        assertThat(settled[0]).isLessThanOrEqualTo(32);
     }
 
     @Test

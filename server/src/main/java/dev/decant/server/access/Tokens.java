@@ -11,6 +11,7 @@ import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.SharedRounds;
 import dev.decant.server.json.Json;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -46,6 +47,9 @@ public final class Tokens {
     private static final long REVOKED = 2;
     private static final int PAGE_LINES = 2 * MOST;
     private static final int ERASURES_AT_ONCE = 256;
+    /** Each reads every token from every replica. Callers beyond these share the next ones, or they would swamp the nodes. */
+    private static final int SETTLINGS_AT_ONCE = 4;
+
     private static final int ID_DIGITS = 12;
     private static final String MARK = "decant_";
     private static final Pattern FORM = Pattern.compile(MARK + "[A-Za-z0-9_-]{43}");
@@ -73,8 +77,11 @@ public final class Tokens {
     private final BooleanSupplier bootstrapStands;
     private final MessageDigest sha256 = newSha256();
     private final RandomGenerator random;
+    private final SharedRounds<Integer, MetadataPartition, Boolean> settlings =
+            new SharedRounds<>(Integer.MAX_VALUE, (lane, callers) -> settleNow());
 
     private Map<String, Token> byDigest = Map.of();
+    private int lastLane;
     private long readAt;
     private boolean reading;
     private boolean packing;
@@ -247,6 +254,11 @@ public final class Tokens {
 
     /** Reads afresh, and says whether every site took part. One that is cut off must still be able to manage its tokens. */
     private CompletableFuture<Boolean> settleAll() {
+        lastLane = (lastLane + 1) % SETTLINGS_AT_ONCE;
+        return settlings.join(lastLane, PARTITION);
+    }
+
+    private CompletableFuture<Boolean> settleNow() {
         return MetadataReads.all((from, limit) -> metadata.settle(PARTITION, from, limit), PAGE_LINES)
                 .handle((lines, failure) -> failure == null)
                 .thenCompose(everywhere -> readSoon().thenApply(read -> everywhere));
