@@ -73,6 +73,7 @@ class TokensTest {
         world.await(two.issue(brief, ALICE));
 
         ((Machine) others.loop()).clocks().stepWall(Duration.ofDays(31).toNanos());
+        world.nodes().setClocksAhead(Duration.ofDays(31).toNanos() / 1000);
         assertThat(world.await(two.list())).containsExactly(issued.token());
     }
 
