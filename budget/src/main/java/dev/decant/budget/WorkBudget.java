@@ -9,18 +9,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 
 /**
- * This node's one budget for all that is not a request: copies, digests, compaction, reclaiming and repair. It is
+ * This node's one budget for all that is not a request: copies, digests, compaction, and reclaiming. It is
  * set by how busy the requests keep the machine, which is steady, and not by how long they take, which is not.
  *
- * <p>A background thread calls {@link #admit} after each small piece of work, holding nothing that a request or a flush
+ * <p>A background thread calls {@link #pay} for each small piece of work, holding nothing that a request or a flush
  * could need: the call can last as long as a hold.
  */
 public class WorkBudget {
-    /** What a byte sent or received costs outside the thread that handles it. */
-    private static final long NETWORK_NANOS_PER_BYTE = 4;
 
     /**
      * The most that a read or a write of a row is taken to cost. Whatever else keeps the machine busy is mostly background
@@ -44,11 +41,8 @@ public class WorkBudget {
     private static final double WEIGHT_OF_A_SAMPLE = 0.1;
 
     private final IntSupplier ownCores;
-    private final LongSupplier threadCpuNanos;
     private final WorkQueue queue = new WorkQueue();
-    private final ThreadLocal<long[]> cpuPaidFor = ThreadLocal.withInitial(() -> new long[1]);
     private final AtomicLong spentNanos = new AtomicLong();
-    private final AtomicLong networkNanos = new AtomicLong();
     private final LongAdder requestCount = new LongAdder();
 
     private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
@@ -58,13 +52,11 @@ public class WorkBudget {
     private long chargedNanos;
     private double restraint = 1;
 
-    // Shares of the machine, averaged over some seconds.
+    // A share of the machine, averaged over some seconds.
     private double requests;
-    private double network;
 
     /** @param cores those that the node was sized for. Nodes that share a machine must not each take it for their own */
-    public WorkBudget(IntSupplier cores, LongSupplier threadCpuNanos) {
-        this.threadCpuNanos = threadCpuNanos;
+    public WorkBudget(IntSupplier cores) {
         this.ownCores = cores;
     }
 
@@ -73,23 +65,6 @@ public class WorkBudget {
         long every = SAMPLE_EVERY.toMillis();
         Executors.newSingleThreadScheduledExecutor(Pools.named("background-budget"))
                 .scheduleWithFixedDelay(this::sample, every, every, TimeUnit.MILLISECONDS);
-    }
-
-    /** Charges the CPU that this thread has used since its last call, and the bytes that it sent or received, and waits for its turn. */
-    public void admit(WorkPriority priority, long networkBytes) {
-        admit(priority, networkBytes, 0);
-    }
-
-    /** @param otherNanos an estimate of what this work costs in other threads */
-    public void admit(WorkPriority priority, long networkBytes, long otherNanos) {
-        long[] paidFor = cpuPaidFor.get();
-        long cpu = threadCpuNanos.getAsLong();
-        long forNetwork = networkBytes * NETWORK_NANOS_PER_BYTE;
-        long cost = cpu - paidFor[0] + forNetwork + otherNanos;
-        paidFor[0] = cpu;
-        queue.admit(priority, cost);
-        spentNanos.addAndGet(cost);
-        networkNanos.addAndGet(forNetwork);
     }
 
     /** Waits for a turn, and pays for work that another thread does. */
@@ -133,7 +108,7 @@ public class WorkBudget {
             queue.holdFor(Duration.ofMillis(told.holdMillis()));
         }
         policy = policy.updatedBy(told);
-        return new NodeLoad(node, percent(requests), percent(share()), percent(network), queue.waiting());
+        return new NodeLoad(node, percent(requests), percent(share()), queue.waiting());
     }
 
     /** Sets the pace anew. After {@link #start} that happens by itself. */
@@ -151,7 +126,6 @@ public class WorkBudget {
         double spent = spentSince / machineNanos;
         double most = (double) requestCount.sumThenReset() * MOST_NANOS_PER_REQUEST / machineNanos;
         requests += WEIGHT_OF_A_SAMPLE * (Math.min(most, now.busyShareSince(ticks) - spent) - requests);
-        network += WEIGHT_OF_A_SAMPLE * (networkNanos.getAndSet(0) / machineNanos - network);
         ticks = now;
         queue.setCores(Math.max(cores() * LEAST_PART_LEFT, cores() - cores * chargedNanos / machineNanos));
         chargedNanos = 0;

@@ -63,7 +63,7 @@ final class StorageProcess {
         int cores = Runtime.getRuntime().availableProcessors();
         PrometheusMeterRegistry meters = Meters.of(loop);
         LongSupplier threadCpuNanos = () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        WorkBudget budget = new WorkBudget(() -> cores, threadCpuNanos);
+        WorkBudget budget = new WorkBudget(() -> cores);
         NodeBudget diskBudget = new NodeBudget(budget, meters);
         PacedWorkers workers = new PacedWorkers(config.name(), loop, budget, cores, threadCpuNanos);
         RocksDisks.Setup setup = new RocksDisks.Setup(

@@ -76,8 +76,7 @@ public final class GroupCapacity implements Capacity {
                         nodes,
                         TransferCalls.POLICY,
                         told,
-                        (node, it) -> loads.add(
-                                new NodeLoad(node.name(), it.requests(), it.budget(), it.network(), it.waiting()))))
+                        (node, it) -> loads.add(new NodeLoad(node.name(), it.requests(), it.budget(), it.waiting()))))
                 .thenApply(asked -> loads);
     }
 

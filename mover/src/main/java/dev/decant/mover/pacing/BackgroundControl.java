@@ -125,12 +125,8 @@ public final class BackgroundControl {
                 .filter(it -> it.waiting() > 0)
                 .max(Comparator.comparingInt(NodeLoad::waiting))
                 .map(it ->
-                        "the %s of storage node %s: requests take %d%% of its cores, and background work may take %d%%"
-                                .formatted(
-                                        2 * it.network() > it.budget() ? "network" : "CPU",
-                                        it.node(),
-                                        it.requests(),
-                                        it.budget()));
+                        "the CPU of storage node %s: requests take %d%% of its cores, and background work may take %d%%"
+                                .formatted(it.node(), it.requests(), it.budget()));
     }
 
     /** The server that takes the call tells the nodes itself, so that it works without a mover. */

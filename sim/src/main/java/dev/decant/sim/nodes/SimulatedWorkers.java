@@ -48,7 +48,7 @@ public final class SimulatedWorkers implements Workers {
             heldUntil = machine.nanos() + Duration.ofMillis(told.holdMillis()).toNanos();
         }
         policy = policy.updatedBy(told);
-        return new NodeLoad(machine.toString(), 0, policy.sharePercent(), 0, 0);
+        return new NodeLoad(machine.toString(), 0, policy.sharePercent(), 0);
     }
 
     /** On a real node, whatever blocks the loop holds up every replica. */

@@ -40,6 +40,17 @@ record SmallStoreLimits(
         return new OwnStore.Shape(rings, lease, draw(random));
     }
 
+    /** Rows that are kept apart also count as large ones, two of which are read at a time. */
+    @Override
+    public int largeRowBytes() {
+        return Math.min(apartBytes, StoreLimits.super.largeRowBytes());
+    }
+
+    @Override
+    public int largeReadBytesAtOnce() {
+        return 2 * largeRowBytes();
+    }
+
     /** Slow streams are cheaper, and leave a write on just two disks for longer. */
     private static SmallStoreLimits draw(SeededRandom random) {
         StoreLimits real = StoreLimits.STANDARD;

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 class PacedWorkersTest {
     private final ExecutorService loop = Pools.of("loop", 1, 1000);
     private static final ThreadLocal<long[]> CPU = ThreadLocal.withInitial(() -> new long[1]);
-    private final WorkBudget budget = new WorkBudget(() -> 1, () -> 0);
+    private final WorkBudget budget = new WorkBudget(() -> 1);
     private final PacedWorkers workers = new PacedWorkers("n1", loop, budget, 1, () -> CPU.get()[0]);
 
     @Test

@@ -35,11 +35,19 @@ public final class ReplicaCalls {
 
     private ReplicaCalls() {}
 
-    /** @param keys in order. A page's worth of bytes is answered */
+    /**
+     * @param keys in order. A page's worth of bytes is answered
+     * @param mostRowBytes if it is not 0, the answer ends before a larger row, and gives only that row's size
+     */
     public record Read(
             @Tag(1) Shard shard,
             @Tag(2) List<Key> keys,
-            @Tag(3) boolean headsOnly) {}
+            @Tag(3) boolean headsOnly,
+            @Tag(4) int mostRowBytes) {
+        public Read(Shard shard, List<Key> keys, boolean headsOnly) {
+            this(shard, keys, headsOnly, 0);
+        }
+    }
 
     /** At most {@code limit} rows, from the key {@code from} up to, and without, the hash {@code to}. */
     public record Scan(
@@ -52,12 +60,19 @@ public final class ReplicaCalls {
     /**
      * Either rows or heads, in key order, deletion markers included.
      *
-     * @param next the first key that it says nothing of, if it ended early. That is beyond the first that was asked for
+     * @param next the first key that it says nothing of, if it ended early. That is beyond the first that was asked for,
+     *     unless that one is too large
+     * @param tooLargeBytes the size of the next row, if that is more than was asked for
      */
     public record Found(
             @Tag(1) List<Row> rows,
             @Tag(2) List<RowHead> heads,
-            @Tag(3) Optional<Key> next) {}
+            @Tag(3) Optional<Key> next,
+            @Tag(4) int tooLargeBytes) {
+        public Found(List<Row> rows, List<RowHead> heads, Optional<Key> next) {
+            this(rows, heads, next, 0);
+        }
+    }
 
     /** @param original a client's write, which no other site has yet, so that its entry crosses with its document */
     public record Write(

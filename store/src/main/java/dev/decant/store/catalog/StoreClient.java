@@ -33,7 +33,7 @@ public final class StoreClient {
         this.charters = new CharterSource(network, access, limits.callTimeout());
         this.directory = new Directory(loop, charters, this::metadata);
         this.quorums = new Quorums(loop, charters.peers(), directory, limits);
-        this.rows = new QuorumRows(quorums, limits);
+        this.rows = new QuorumRows(loop, quorums, limits);
         this.catalog = new CatalogStore(loop, quorums, rows, charters, limits);
     }
 

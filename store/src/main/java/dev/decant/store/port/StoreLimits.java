@@ -21,6 +21,21 @@ public interface StoreLimits {
         return 1 << 20;
     }
 
+    /** A client's read of a larger row is first told its size, and then waits for its turn. */
+    default int largeRowBytes() {
+        return 16 << 10;
+    }
+
+    /** What one process's reads of such rows may have asked for at once. */
+    default int largeReadBytesAtOnce() {
+        return 8 << 20;
+    }
+
+    /** How long one waits for its turn, while others are being answered. */
+    default Duration largeReadWait() {
+        return Duration.ofSeconds(30);
+    }
+
     /** A fill sends its rows in pieces of this size, each of which becomes a file. */
     default int pieceBytes() {
         return 8 << 20;

@@ -2,6 +2,7 @@ package dev.decant.store.quorum;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -39,25 +40,42 @@ public final class QuorumRows {
 
     private final Quorums quorums;
     private final StoreLimits limits;
+    private final LargeReads largeReads;
 
-    public QuorumRows(Quorums quorums, StoreLimits limits) {
+    public QuorumRows(ProtocolLoop loop, Quorums quorums, StoreLimits limits) {
+        this.largeReads = new LargeReads(loop, limits);
         this.quorums = quorums;
         this.limits = limits;
     }
 
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
         Shard shard = Shard.of(storage, key.hash());
-        List<Key> keys = List.of(key);
-        return quorums.askFew(
-                        shard.group(),
-                        key.hash(),
-                        ReplicaCalls.READ,
-                        new ReplicaCalls.Read(shard, keys, false),
-                        new ReplicaCalls.Read(shard, keys, true))
-                .thenCompose(quorum -> reconcile(shard, quorum))
+        return ask(shard, key, limits.largeRowBytes())
+                .thenCompose(quorum -> {
+                    int bytes = 0;
+                    for (Answer<Found> answer : quorum) {
+                        bytes = Math.max(bytes, answer.body().tooLargeBytes());
+                    }
+                    return bytes == 0
+                            ? reconcile(shard, quorum)
+                            : largeReads.inTurn(
+                                    storage.id(),
+                                    bytes,
+                                    () -> ask(shard, key, 0).thenCompose(whole -> reconcile(shard, whole)));
+                })
                 .thenApply(found -> found.rows().isEmpty()
                         ? Optional.empty()
                         : Optional.of(found.rows().get(0)));
+    }
+
+    private CompletableFuture<List<Answer<Found>>> ask(Shard shard, Key key, int mostRowBytes) {
+        List<Key> keys = List.of(key);
+        return quorums.askFew(
+                shard.group(),
+                key.hash(),
+                ReplicaCalls.READ,
+                new ReplicaCalls.Read(shard, keys, false, mostRowBytes),
+                new ReplicaCalls.Read(shard, keys, true));
     }
 
     /** Loads no document, and writes nothing back: what it finds is shown to nobody. */

@@ -91,9 +91,15 @@ final class ClientCalls {
         List<RowHead> heads = new ArrayList<>();
         int count = 0;
         long bytes = 0;
+        int tooLargeBytes = 0;
         while (count < places.size() && bytes < core.limits().pageBytes()) {
             Key key = places.get(count).key();
-            byte[] value = values.get(count++).orElse(null);
+            byte[] value = values.get(count).orElse(null);
+            if (value != null && read.mostRowBytes() > 0 && Layout.rowBytes(value) > read.mostRowBytes()) {
+                tooLargeBytes = (int) Layout.rowBytes(value);
+                break;
+            }
+            count++;
             if (value != null) {
                 bytes += Rows.weight(key) + (read.headsOnly() ? 0 : Layout.rowBytes(value));
                 if (read.headsOnly()) {
@@ -106,10 +112,11 @@ final class ClientCalls {
         if (read.headsOnly()) {
             return CompletableFuture.completedFuture(new Found(List.of(), heads, next));
         }
+        int leftOut = tooLargeBytes;
         return core.reader().rows(places.subList(0, count), values).thenApply(stored -> {
             List<Row> rows = new ArrayList<>(stored.size());
             stored.forEach(it -> it.ifPresent(found -> rows.add(found.row())));
-            return new Found(rows, List.of(), next);
+            return new Found(rows, List.of(), next, leftOut);
         });
     }
 

@@ -231,7 +231,7 @@ public final class TransferCalls {
     public record Spending(
             @Tag(1) int requests,
             @Tag(2) int budget,
-            @Tag(3) int network,
+
             @Tag(4) int waiting) {}
 
     public record AskUsage(@Tag(1) List<Long> groups) {}

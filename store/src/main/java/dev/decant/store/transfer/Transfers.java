@@ -65,7 +65,7 @@ public final class Transfers implements ShardCopier {
             NodeLoad load = ports.workers()
                     .follow(new BackgroundPolicy(
                             policy.shareStamp(), policy.sharePercent(), policy.holdStamp(), policy.holdMillis()));
-            return new TransferCalls.Spending(load.requests(), load.budget(), load.network(), load.waiting());
+            return new TransferCalls.Spending(load.requests(), load.budget(), load.waiting());
         });
     }
 

@@ -48,6 +48,7 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
     private final List<Sent> sent = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
     private final QuorumRows rows = new QuorumRows(
+            this,
             new Quorums(this, new Peers(this, "east", Optional::empty), this, StoreLimits.STANDARD),
             StoreLimits.STANDARD);
     private long now;

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** One thread and one clock for all nodes of a test. */
-final class TestLoop {
+public final class TestLoop {
     private record Task(long at, long number, Runnable work) {}
 
     final Random random;
@@ -19,7 +19,7 @@ final class TestLoop {
     private long now;
     private long count;
 
-    TestLoop(long seed) {
+    public TestLoop(long seed) {
         random = new Random(seed);
     }
 
@@ -36,7 +36,7 @@ final class TestLoop {
         return Duration.ofNanos(random.nextInt(1_000_000));
     }
 
-    void pass(Duration time) {
+    public void pass(Duration time) {
         boolean[] isOver = {false};
         after(time, () -> isOver[0] = true);
         until(() -> isOver[0], time);
@@ -60,7 +60,7 @@ final class TestLoop {
     }
 
     /** The loop of a process, whose tasks die with it. */
-    ProtocolLoop of(BooleanSupplier isAlive) {
+    public ProtocolLoop of(BooleanSupplier isAlive) {
         return new ProtocolLoop() {
             @Override
             public long nanos() {
