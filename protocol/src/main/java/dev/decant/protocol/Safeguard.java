@@ -127,8 +127,6 @@ public enum Safeguard {
     PROMOTE_AGAIN,
     /** A deletion outranks every order of its table. {@code TableCommands} */
     DELETION_OUTRANKS,
-    /** A page that fails is asked for again at half the size. {@code AdaptivePageSize} */
-    HALVE_PAGES,
     /** The old primary stays live in a site until that site has switched, whoever promoted. {@code TableIncarnation} */
     EACH_SITE_SWITCHES,
     /** No site switches before every site knows of the promotion. {@code StepExecutor} */

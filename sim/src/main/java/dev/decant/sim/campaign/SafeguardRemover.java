@@ -21,7 +21,17 @@ import org.objectweb.asm.Type;
 public final class SafeguardRemover {
     private static final String SIMULATOR = "dev.decant.sim.Simulation";
 
+    private static final ThreadLocal<String> REMOVED = ThreadLocal.withInitial(() -> "");
+
+    /** One for all rules, since each copy has to be compiled anew. */
+    private static final ClassLoader COPY = new Copy();
+
     private SafeguardRemover() {}
+
+    /** What {@link Safeguard#holds} calls in the copy. */
+    public static boolean holds(Enum<?> rule) {
+        return !rule.name().equals(REMOVED.get());
+    }
 
     public static List<String> names() {
         return Arrays.stream(Safeguard.values())
@@ -38,8 +48,7 @@ public final class SafeguardRemover {
             throw new IllegalArgumentException(
                     "no rule is called " + rule + "; there are " + String.join(", ", names()));
         }
-        return load(
-                new Copy(List.of(Safeguard.values()).get(names().indexOf(rule)).name()));
+        return new Weakened(load(COPY), List.of(Safeguard.values()).get(names().indexOf(rule)).name());
     }
 
     private static Simulator load(ClassLoader loader) {
@@ -50,12 +59,29 @@ public final class SafeguardRemover {
         }
     }
 
-    private static final class Copy extends ClassLoader {
-        private final String removed;
+    /** A run stays on its caller's thread. */
+    private record Weakened(Simulator copy, String removed) implements Simulator {
+        @Override
+        public Outcome run(long seed, @Nullable Reader reader) {
+            REMOVED.set(removed);
+            return copy.run(seed, reader);
+        }
 
-        Copy(String removed) {
+        @Override
+        public String tell(String story, long seed, @Nullable Reader reader) {
+            REMOVED.set(removed);
+            return copy.tell(story, seed, reader);
+        }
+
+        @Override
+        public List<String> rarePaths() {
+            return copy.rarePaths();
+        }
+    }
+
+    private static final class Copy extends ClassLoader {
+        Copy() {
             super(SafeguardRemover.class.getClassLoader());
-            this.removed = removed;
         }
 
         @Override
@@ -80,7 +106,7 @@ public final class SafeguardRemover {
             }
         }
 
-        /** Makes the method {@code return !equals(REMOVED)}. */
+        
         private byte[] rewrite(InputStream file) throws IOException {
             ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
             ClassVisitor withoutHolds = new ClassVisitor(Opcodes.ASM9, writer) {
@@ -92,13 +118,10 @@ public final class SafeguardRemover {
             };
             new ClassReader(file).accept(withoutHolds, 0);
 
-            Type safeguard = Type.getType(Safeguard.class);
+            
             MethodVisitor holds = writer.visitMethod(Opcodes.ACC_PUBLIC, "holds", "()Z", null, null);
             holds.visitVarInsn(Opcodes.ALOAD, 0);
-            holds.visitFieldInsn(Opcodes.GETSTATIC, safeguard.getInternalName(), removed, safeguard.getDescriptor());
-            holds.visitMethodInsn(Opcodes.INVOKEVIRTUAL, "java/lang/Enum", "equals", "(Ljava/lang/Object;)Z", false);
-            holds.visitInsn(Opcodes.ICONST_1);
-            holds.visitInsn(Opcodes.IXOR);
+            holds.visitMethodInsn(Opcodes.INVOKESTATIC, Type.getInternalName(SafeguardRemover.class), "holds", "(Ljava/lang/Enum;)Z", false);
             holds.visitInsn(Opcodes.IRETURN);
             holds.visitMaxs(0, 0);
             return writer.toByteArray();

@@ -49,7 +49,7 @@ public final class Drive {
     private final Map<ReplicaId, Folder> folders = new TreeMap<>();
     private final Deque<byte[]> unsyncedNotes = new ArrayDeque<>();
     private Optional<byte[]> note = Optional.empty();
-    private boolean isFull;
+    private boolean isFull; private long freeBytes = BYTES;
     private long slowNanos;
 
     public Drive(Backend backend, String name, Watcher watcher) {
@@ -68,6 +68,11 @@ public final class Drive {
 
     public void setFull(boolean full) {
         isFull = full;
+    }
+
+    /** A crowded disk has room for clients, and none for fills. */
+    public void setCrowded(boolean isCrowded) {
+        freeBytes = isCrowded ? BYTES / 1000 : BYTES;
     }
 
     /** Each sync, and each read that misses the cache, takes up to this much longer. */
@@ -189,7 +194,7 @@ public final class Drive {
 
         @Override
         public Space space() {
-            return isFull ? new Space(BYTES, 0) : new Space(0, BYTES);
+            return isFull ? new Space(BYTES, 0) : new Space(BYTES - freeBytes, freeBytes);
         }
 
         private Folder closed(Folder folder) {

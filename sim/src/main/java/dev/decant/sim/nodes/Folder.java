@@ -1,4 +1,5 @@
 package dev.decant.sim.nodes;
+import java.util.Arrays;
 
 import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
@@ -68,6 +69,21 @@ public final class Folder {
             other.shards().forEach(it -> states.put(it.shard(), it.state()));
             drive.watcher.lost(this);
         }
+    }
+
+    /** Changes the last byte of each row that ends so, where the disk's own checksums do not show it. */
+    public void spoil(byte[] ending) {
+        DiskBatch batch = new DiskBatch();
+        image.scan(Disk.Column.ROWS, new byte[0], DiskImage.END, (key, value) -> {
+            int start = Math.max(0, value.length - ending.length);
+            if (Arrays.equals(value, start, value.length, ending, 0, ending.length)) {
+                byte[] spoilt = value.clone();
+                spoilt[value.length - 1]++;
+                batch.put(Disk.Column.ROWS, key, spoilt);
+            }
+            return true;
+        });
+        image = image.after(batch.changes());
     }
 
     public ShardState stateOf(Shard shard) {

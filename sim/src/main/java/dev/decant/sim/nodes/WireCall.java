@@ -1,4 +1,7 @@
 package dev.decant.sim.nodes;
+import dev.decant.store.catalog.Lines;
+import dev.decant.store.format.Group;
+import dev.decant.store.call.ReplicaCalls;
 
 import static java.util.Objects.requireNonNull;
 
@@ -40,6 +43,13 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
 
     public Record body() {
         return Tagged.decode(kind.request(), encodedBody.duplicate());
+    }
+
+    /** Its kind, and for a write to the catalog also such names as {@code write:fences}. */
+    public Stream<String> names() {
+        boolean isOfCatalog = kind.equals(ReplicaCalls.WRITE) && head.replica().filter(it -> Group.isCatalog(it.group())).isPresent();
+        List<Row> lines = isOfCatalog ? ((ReplicaCalls.Write) body()).rows() : List.of();
+        return Stream.concat(Stream.of(kind.name()), lines.stream().map(it -> "write:" + Lines.partitionOf(it.key())));
     }
 
     String answerIn(byte[] bytes) {

@@ -37,7 +37,7 @@ final class WireTraps {
             return !(isOnce && isSprung)
                     && callers.matcher(request.caller().toString()).matches()
                     && callees.matcher(request.address()).matches()
-                    && calls.matcher(request.call().kind().name()).matches();
+                    && request.call().names().anyMatch(calls.asMatchPredicate());
         }
     }
 
