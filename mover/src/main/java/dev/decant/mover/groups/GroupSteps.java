@@ -118,13 +118,18 @@ public final class GroupSteps implements StepWork {
                             if (!areKept || !task.isWanted() || !(Async.cause(failure) instanceof Unavailable)) {
                                 return CompletableFuture.failedFuture(failure);
                             }
-                            return ports.loop().nanos() - deadline >= 0
-                                    ? Async.done()
+                            return ports.loop().nanos() - deadline >= 0 ? coverOtherTargets(task)
                                     : Async.sleep(
                                                     ports.loop(),
                                                     settings.limits().firstRetry())
                                             .thenCompose(woken -> carryUnlessNeedless(task, incarnation, deadline));
                         }));
+    }
+
+    /** The dead source may have shown a write that another site had to carry, and that this mirror still lacks. */
+    private CompletableFuture<Void> coverOtherTargets(MoveTask task) {
+        List<Storage> target = task.order().target().stream().toList();
+        return Async.forEach(settings.sites(), settings.sites().size(), site -> passBarrier(target, site));
     }
 
     private MirrorTerms terms(MoveTask task, TableIncarnation incarnation) {
@@ -255,7 +260,8 @@ public final class GroupSteps implements StepWork {
         List<Storage> retired = incarnation.storages(settings.sites()).stream()
                 .filter(task.order()::retires)
                 .toList();
-        return (keeper.isEmpty() ? copies.owners().recordEnd(owner) : Async.done())
+        // A lost shard can be filled again from these copies only until they are sealed.
+        return keeper.map(it -> retired.isEmpty() ? Async.done() : lost.restore(task.table(), incarnation, it, task::isWanted)).orElseGet(() -> copies.owners().recordEnd(owner))
                 .thenCompose(recorded -> Async.forEach(
                         retired,
                         settings.limits().copiesAtOnce(),
