@@ -131,10 +131,6 @@ public enum Safeguard {
     EACH_SITE_SWITCHES,
     /** No site switches before every site knows of the promotion. {@code StepExecutor} */
     SETTLE_BEFORE_SWITCH,
-    /** The others make up for a site that was retired before it had compared the sites. {@code MoveStateMachine} */
-    STAND_IN_FOR_RETIRED,
-    /** The sites exchange all facts before a purge, so that none overlooks a storage. {@code StepExecutor} */
-    SETTLE_BEFORE_PURGE,
     /** A site counts until the store exchanges nothing with it. {@code SiteFacts} */
     FENCE_BEFORE_RETIRING,
     /** In any of the sites that remain. {@code SiteFacts} */

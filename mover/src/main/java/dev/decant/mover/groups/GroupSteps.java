@@ -74,9 +74,8 @@ public final class GroupSteps implements StepWork {
                     case MIRRORING ->
                         (task.order().kind() == Order.Kind.CREATION ? open(task) : Async.done())
                                 .thenCompose(opened -> carry(task, incarnation, handovers));
-                    // The second only in place of a retired site, whose last writes may be in any site's source alone.
-                    case COPIED, CONSISTENT ->
-                        passBarriers(task, step, incarnation)
+                    case COPIED ->
+                        passBarriers(task, incarnation)
                                 .thenCompose(passed -> carryAndRecordTerms(task, incarnation));
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
@@ -174,11 +173,10 @@ public final class GroupSteps implements StepWork {
      * Either barrier will do, so one ring that lags holds up no move. Every site has confirmed its carry, so what it has acknowledged
      * is logged in its target, or else came there by a fill and is in every site's source.
      */
-    private CompletableFuture<?> passBarriers(MoveTask task, Step step, TableIncarnation incarnation) {
+    private CompletableFuture<?> passBarriers(MoveTask task, TableIncarnation incarnation) {
         List<Storage> target = task.order().target().stream().toList();
         // Not if a site was retired during the move, as its carry may never have left it.
-        boolean mayUseTarget = step == Step.COPIED
-                && !target.isEmpty()
+        boolean mayUseTarget = !target.isEmpty()
                 && incarnation.top().confirmations().stream()
                         .noneMatch(it -> settings.retiredSites().contains(it.site()));
         return Async.map(

@@ -83,9 +83,6 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
         return step == Step.PURGED && awaited(sites).isEmpty();
     }
 
-    public boolean isPurgedAnywhere() {
-        return facts.stream().anyMatch(fact -> fact instanceof Fact.Confirmed it && it.step() == Step.PURGED);
-    }
 
     /** A promotion that replaces no storage is only confirmed. */
     boolean hasSwitched(String site) {

@@ -22,8 +22,15 @@ public record CatalogLoss(OwnStore store) {
     private static final Shard SHARED = Shard.ofCatalog(Group.CATALOG);
     private static final String FACTS = Catalog.partitionOf("").name();
 
-    /** Says whether it did. The nodes are then down. */
+    private static final String MAY_GO = "beacons|echoes|owners.*|ended.*";
+
+/** Says whether it did. The nodes are then down. */
     public boolean strike(int site) {
+        return strike(site, MAY_GO);
+    }
+
+    /** @param partitions those beside the tables' facts in which it may lose lines that no other site has */
+    public boolean strike(int site, String partitions) {
         List<Trio> others = IntStream.range(0, store.sites().size())
                 .filter(it -> it != site)
                 .mapToObj(it -> store.trios().of(Group.CATALOG, it))
@@ -41,7 +48,7 @@ public record CatalogLoss(OwnStore store) {
                                 .isPresent())));
         List<Row> safe = bySafety.getOrDefault(true, List.of());
         List<Row> doomed = bySafety.getOrDefault(false, List.of());
-        if (!doomed.stream().allMatch(row -> mayGo(row, safe))) {
+        if (!doomed.stream().allMatch(row -> mayGo(row, safe, partitions))) {
             return false;
         }
         store.trace().note(store.sites().get(site), () -> "LOSES ITS CATALOG'S DISKS");
@@ -54,10 +61,10 @@ public record CatalogLoss(OwnStore store) {
         return true;
     }
 
-    private static boolean mayGo(Row row, List<Row> safe) {
+    private static boolean mayGo(Row row, List<Row> safe, String partitions) {
         if (tableOf(row).isEmpty()) {
             String partition = Lines.partitionOf(row.key());
-            return partition.startsWith(FACTS) || partition.matches("beacons|echoes|owners.*|ended.*");
+            return partition.startsWith(FACTS) || partition.matches(partitions);
         }
         OrderRank rank = Fact.of(Lines.toMetadata(row)).rank();
         return factsOf(tableOf(row), safe).stream()

@@ -100,10 +100,11 @@ final class NodeCommands {
     }
 
     private void loseCatalog(int site) {
-        if (new CatalogLoss(store).strike(site)) {
-            store.nodesOf(Backend.CATALOG, site).forEach(SimulatedNode::restart);
-            stage.world().runFor(ofSeconds(2));
+        if (!new CatalogLoss(store).strike(site, ".*")) {
+            throw new IllegalStateException("the site would lose a whole order, or has no other site to catch up from");
         }
+        store.nodesOf(Backend.CATALOG, site).forEach(SimulatedNode::restart);
+        stage.world().runFor(ofSeconds(2));
     }
 
     private void rejoin(List<SimulatedNode> nodes, Consumer<SimulatedNode> fault) {

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 record StoryWorld(World world, Deployment deployment, InvariantChecker invariantChecker, Client client) {
     static final String TABLE = "t";
 
-    private record StoryLimits(int logBacklog) implements Limits {}
+    private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {}
 
     private record NodeLimits(long logBytes, int leastFileBytes) implements StoreLimits {}
 
@@ -28,7 +28,7 @@ record StoryWorld(World world, Deployment deployment, InvariantChecker invariant
         List<String> sites = List.of(deploy.word(1).split(","));
         World world = founded(seed, sites, deploy);
 
-        Limits limits = new StoryLimits(deploy.number("log-backlog", Limits.STANDARD.logBacklog()));
+        Limits limits = new StoryLimits(deploy.number("log-backlog", Limits.STANDARD.logBacklog()), deploy.duration("round-rest", Limits.STANDARD.roundRest()));
         Deployment deployment = new Deployment(
                 world,
                 new Deployment.Shape(
