@@ -65,6 +65,8 @@ public enum Safeguard {
     RECEIPT_CHECKED,
     /** Each replica is carried from as it is purged. {@code Carrier} */
     REPLICA_HANDS_OVER,
+    /** A source that has lost what a fill took from it gets that back from the mirror. {@code Copies} */
+    CARRY_BACK,
     /** COPIED passes a barrier, on the sources or on the target. {@code GroupSteps} */
     SOURCE_BARRIER,
     /** A site carries just before it switches. {@code GroupSteps} */
@@ -91,8 +93,6 @@ public enum Safeguard {
     HANDSHAKE,
     /** And announced again if that took a lease, in which the site may have lost it, and before a switch. {@code StepExecutor} */
     HANDSHAKE_AGAIN,
-    /** A mover reads the facts again after it has written a step. {@code StepExecutor} */
-    LOOK_AGAIN,
     /** An order back to a storage that has expired is not carried out. {@code StepExecutor} */
     VOID_CHECK,
     /** The order that stands in for it outranks no later one. {@code StepExecutor} */

@@ -14,9 +14,13 @@ import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.MarkReader.Mark;
 import dev.decant.store.transfer.TransferCalls;
 import dev.decant.store.transfer.TransferCalls.Carry;
 import dev.decant.store.transfer.TransferCalls.Outcome;
@@ -121,6 +125,53 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                         wanted)
                                 .thenAccept(carried -> total[0] = total[0].then(carried)))
                 .thenApply(carried -> total[0]);
+    }
+
+    /**
+     * A fill does not log the rows that every site has. If they have all lost those since, another site may have filled its
+     * mirror without them. So they go back to the source, where they are logged.
+     */
+    CompletableFuture<Void> carryBackWhatIsLost(Storage mirror, Storage source, BooleanSupplier wanted) {
+        return forEachShard(
+                mirror,
+                shard -> replicas.marks()
+                        .ofFilled(replicas.site(), shard)
+                        .thenApply(
+                                quorum -> greatest(quorum, mark -> mark.shard().lineage()))
+                        .thenCompose(taken -> Async.map(
+                                keepersOf(shard, source),
+                                from -> stillHas(from, taken.within(from.range().within(shard.range())))))
+                        .thenCompose(has -> has.contains(false) && Safeguard.CARRY_BACK.holds()
+                                ? replicas.atReader(
+                                                shard,
+                                                shard.hashCode(),
+                                                TransferCalls.CARRY,
+                                                new Carry(
+                                                        shard, keepersOf(shard, source), true, WorkPriority.REPAIR, 0),
+                                                wanted)
+                                        .thenAccept(carried -> {})
+                                : Async.done()));
+    }
+
+    /** The replica that gave the lineage may be a moment ahead of the others. */
+    private CompletableFuture<Boolean> stillHas(Shard shard, Lineage given) {
+        LogVector logged = given.parts().stream()
+                .filter(it -> it.storage().equals(shard.storage()))
+                .map(Lineage.Part::vector)
+                .reduce(LogVector.EMPTY, LogVector::raise);
+        return replicas.marks()
+                .ofFilled(replicas.site(), shard)
+                .thenCompose(quorum -> greatest(quorum, Mark::whole).covers(given)
+                        ? CompletableFuture.completedFuture(true)
+                        : replicas.marks()
+                                .covering(
+                                        shard, logged, replicas.store().limits().callTimeout())
+                                .handle((later, failure) -> failure == null
+                                        && greatest(later, Mark::whole).covers(given)));
+    }
+
+    private static Lineage greatest(List<Answer<Mark>> quorum, Function<Mark, Lineage> part) {
+        return quorum.stream().map(Answer::body).map(part).reduce(Lineage.NONE, Lineage::raise);
     }
 
     /** From each of a site's replicas that answers, for each copy that was live there and is not. */

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * CREATED    fill the target, and carry until a round is short
- * MIRRORING  carry
+ * MIRRORING  carry, and give the source what it has lost since the fill
  * COPIED     pass a barrier on the sources or the target, and carry
  * PROMOTED   carry, just before the switch
  * PURGED     each replica seals, carries and deletes
@@ -73,10 +73,10 @@ public final class GroupSteps implements StepWork {
                     // A creation that raced another is filled by the carry alone, since its target is live at once.
                     case MIRRORING ->
                         (task.order().kind() == Order.Kind.CREATION ? open(task) : Async.done())
-                                .thenCompose(opened -> carry(task, incarnation, handovers));
+                                .thenCompose(opened -> carry(task, incarnation, handovers))
+                                .thenCompose(carried -> carryBack(task, incarnation));
                     case COPIED ->
-                        passBarriers(task, incarnation)
-                                .thenCompose(passed -> carryAndRecordTerms(task, incarnation));
+                        passBarriers(task, incarnation).thenCompose(passed -> carryAndRecordTerms(task, incarnation));
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
                 };
@@ -117,7 +117,8 @@ public final class GroupSteps implements StepWork {
                             if (!areKept || !task.isWanted() || !(Async.cause(failure) instanceof Unavailable)) {
                                 return CompletableFuture.failedFuture(failure);
                             }
-                            return ports.loop().nanos() - deadline >= 0 ? coverOtherTargets(task)
+                            return ports.loop().nanos() - deadline >= 0
+                                    ? coverOtherTargets(task)
                                     : Async.sleep(
                                                     ports.loop(),
                                                     settings.limits().firstRetry())
@@ -156,6 +157,18 @@ public final class GroupSteps implements StepWork {
 
     private CompletableFuture<Void> open(MoveTask task) {
         return copies.open(Owner.of(task), task.order().target().orElseThrow());
+    }
+
+    /** The carry of COPIED then logs those rows in the mirror too. */
+    private CompletableFuture<Void> carryBack(MoveTask task, TableIncarnation incarnation) {
+        Optional<Storage> source = incarnation.lastSwitchIn(settings.site());
+        return task.order()
+                .target()
+                .filter(target -> task.order().rank().made(target)
+                        && source.filter(it -> !it.equals(target)).isPresent()
+                        && settings.sites().size() > 1)
+                .map(mirror -> copies.carryBackWhatIsLost(mirror, source.orElseThrow(), task::isWanted))
+                .orElseGet(Async::done);
     }
 
     private List<Storage> sources(TableIncarnation incarnation) {
@@ -259,7 +272,9 @@ public final class GroupSteps implements StepWork {
                 .filter(task.order()::retires)
                 .toList();
         // A lost shard can be filled again from these copies only until they are sealed.
-        return keeper.map(it -> retired.isEmpty() ? Async.done() : lost.restore(task.table(), incarnation, it, task::isWanted)).orElseGet(() -> copies.owners().recordEnd(owner))
+        return keeper.map(it ->
+                        retired.isEmpty() ? Async.done() : lost.restore(task.table(), incarnation, it, task::isWanted))
+                .orElseGet(() -> copies.owners().recordEnd(owner))
                 .thenCompose(recorded -> Async.forEach(
                         retired,
                         settings.limits().copiesAtOnce(),

@@ -83,7 +83,6 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
         return step == Step.PURGED && awaited(sites).isEmpty();
     }
 
-
     /** A promotion that replaces no storage is only confirmed. */
     boolean hasSwitched(String site) {
         // An order of a release before 0.3.0 has no groups, and counted as switched from its expiry on.

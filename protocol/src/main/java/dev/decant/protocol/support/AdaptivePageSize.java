@@ -1,7 +1,6 @@
 package dev.decant.protocol.support;
 
 import dev.decant.protocol.ProtocolLimits;
-
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.row.RowPage;
@@ -43,7 +42,7 @@ public final class AdaptivePageSize {
     private CompletableFuture<RowPage> read(IntFunction<CompletableFuture<RowPage>> scan, int attempt) {
         int asked = rows;
         return scan.apply(asked).thenApply(this::learn).exceptionallyCompose(failure -> {
-            if (asked == 1 ) {
+            if (asked == 1) {
                 return CompletableFuture.failedFuture(failure);
             }
             rows = Math.max(1, asked >> attempt);

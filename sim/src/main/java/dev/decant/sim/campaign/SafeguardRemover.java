@@ -48,7 +48,9 @@ public final class SafeguardRemover {
             throw new IllegalArgumentException(
                     "no rule is called " + rule + "; there are " + String.join(", ", names()));
         }
-        return new Weakened(load(COPY), List.of(Safeguard.values()).get(names().indexOf(rule)).name());
+        return new Weakened(
+                load(COPY),
+                List.of(Safeguard.values()).get(names().indexOf(rule)).name());
     }
 
     private static Simulator load(ClassLoader loader) {
@@ -106,7 +108,6 @@ public final class SafeguardRemover {
             }
         }
 
-        
         private byte[] rewrite(InputStream file) throws IOException {
             ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
             ClassVisitor withoutHolds = new ClassVisitor(Opcodes.ASM9, writer) {
@@ -118,10 +119,14 @@ public final class SafeguardRemover {
             };
             new ClassReader(file).accept(withoutHolds, 0);
 
-            
             MethodVisitor holds = writer.visitMethod(Opcodes.ACC_PUBLIC, "holds", "()Z", null, null);
             holds.visitVarInsn(Opcodes.ALOAD, 0);
-            holds.visitMethodInsn(Opcodes.INVOKESTATIC, Type.getInternalName(SafeguardRemover.class), "holds", "(Ljava/lang/Enum;)Z", false);
+            holds.visitMethodInsn(
+                    Opcodes.INVOKESTATIC,
+                    Type.getInternalName(SafeguardRemover.class),
+                    "holds",
+                    "(Ljava/lang/Enum;)Z",
+                    false);
             holds.visitInsn(Opcodes.IRETURN);
             holds.visitMaxs(0, 0);
             return writer.toByteArray();

@@ -69,17 +69,20 @@ final class ByteTree {
         scan(root, from, to, visitor);
     }
 
-    private static boolean scan(@Nullable Node node, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    /** A bound is null once all keys below the node are known to be within it. */
+    private static boolean scan(
+            @Nullable Node node, byte @Nullable [] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
         if (node == null) {
             return true;
-        }
-        if (Arrays.compareUnsigned(node.key, from) < 0) {
+        } else if (from != null && Arrays.compareUnsigned(node.key, from) < 0) {
             return scan(node.right, from, to, visitor);
+        } else if (to != null && Arrays.compareUnsigned(node.key, to) >= 0) {
+            scan(node.left, from, to, visitor);
+            return false;
         }
-        return scan(node.left, from, to, visitor)
-                && Arrays.compareUnsigned(node.key, to) < 0
+        return scan(node.left, from, null, visitor)
                 && visitor.test(node.key, node.value)
-                && scan(node.right, from, to, visitor);
+                && scan(node.right, null, to, visitor);
     }
 
     private static @Nullable Node below(@Nullable Node node, byte[] key) {

@@ -24,7 +24,7 @@ public record CatalogLoss(OwnStore store) {
 
     private static final String MAY_GO = "beacons|echoes|owners.*|ended.*";
 
-/** Says whether it did. The nodes are then down. */
+    /** Says whether it did. The nodes are then down. */
     public boolean strike(int site) {
         return strike(site, MAY_GO);
     }

@@ -49,7 +49,8 @@ public final class Drive {
     private final Map<ReplicaId, Folder> folders = new TreeMap<>();
     private final Deque<byte[]> unsyncedNotes = new ArrayDeque<>();
     private Optional<byte[]> note = Optional.empty();
-    private boolean isFull; private long freeBytes = BYTES;
+    private boolean isFull;
+    private long freeBytes = BYTES;
     private long slowNanos;
 
     public Drive(Backend backend, String name, Watcher watcher) {

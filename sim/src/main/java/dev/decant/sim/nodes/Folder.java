@@ -1,5 +1,4 @@
 package dev.decant.sim.nodes;
-import java.util.Arrays;
 
 import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
@@ -9,6 +8,7 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.replica.ReplicaSnapshot;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -127,7 +127,8 @@ public final class SimulatedNode {
 
     /** Ends whatever ails it, but for its clock. */
     public void recover() {
-        drive.setFull(false); drive.setCrowded(false);
+        drive.setFull(false);
+        drive.setCrowded(false);
         drive.setSlow(0);
         drive.findDamage();
         if (machine.equals(stopping)) {

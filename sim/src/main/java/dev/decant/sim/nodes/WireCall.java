@@ -1,7 +1,4 @@
 package dev.decant.sim.nodes;
-import dev.decant.store.catalog.Lines;
-import dev.decant.store.format.Group;
-import dev.decant.store.call.ReplicaCalls;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,7 +8,10 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Storage;
 import dev.decant.store.call.AnswerHead;
 import dev.decant.store.call.Call;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.call.RequestHead;
+import dev.decant.store.catalog.Lines;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.Shard;
@@ -47,7 +47,8 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
 
     /** Its kind, and for a write to the catalog also such names as {@code write:fences}. */
     public Stream<String> names() {
-        boolean isOfCatalog = kind.equals(ReplicaCalls.WRITE) && head.replica().filter(it -> Group.isCatalog(it.group())).isPresent();
+        boolean isOfCatalog = kind.equals(ReplicaCalls.WRITE)
+                && head.replica().filter(it -> Group.isCatalog(it.group())).isPresent();
         List<Row> lines = isOfCatalog ? ((ReplicaCalls.Write) body()).rows() : List.of();
         return Stream.concat(Stream.of(kind.name()), lines.stream().map(it -> "write:" + Lines.partitionOf(it.key())));
     }

@@ -14,12 +14,14 @@ import java.util.function.BooleanSupplier;
 /** Calls that a story lies in wait for: {@code trap WHO VERB WHAT OUTCOME [always]}. */
 final class CallTraps implements FaultInjector {
     private static final class Trap {
-        final StoryCommand words; final Call.Verb verb;
+        final StoryCommand words;
+        final Call.Verb verb;
         final List<SimulatedProcess<?>> unsprung;
         final List<SimulatedProcess<?>> members;
 
         Trap(StoryCommand words, List<SimulatedProcess<?>> members) {
-            this.words = words; verb = StoryCommand.constant(Call.Verb.class, words.word(2));
+            this.words = words;
+            verb = StoryCommand.constant(Call.Verb.class, words.word(2));
             this.members = members;
             unsprung = new ArrayList<>(members);
         }
@@ -57,7 +59,9 @@ final class CallTraps implements FaultInjector {
     public Optional<CallOutcome> outcomeOf(Call call) {
         for (Trap trap : traps) {
             List<SimulatedProcess<?>> prey = trap.words.has("always") ? trap.members : trap.unsprung;
-            if (call.verb() == trap.verb && matches(trap.words, call) && prey.stream().anyMatch(member -> member.machine() == call.caller())) {
+            if (call.verb() == trap.verb
+                    && matches(trap.words, call)
+                    && prey.stream().anyMatch(member -> member.machine() == call.caller())) {
                 trap.unsprung.removeIf(member -> member.machine() == call.caller());
                 CallOutcome outcome = StoryCommand.constant(CallOutcome.class, trap.words.word(4));
                 if (outcome == CallOutcome.HELD) {
@@ -72,7 +76,7 @@ final class CallTraps implements FaultInjector {
     /** What is a storage, the start of a partition's name, or the step that a fact records. */
     private static boolean matches(StoryCommand trap, Call call) {
         String what = trap.word(3);
-        
+
         if (call.target() instanceof Storage storage) {
             // A story means the write itself, and not the claim before it.
             return StoryWorld.nameOf(storage).equals(what)

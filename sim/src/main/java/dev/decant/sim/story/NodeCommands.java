@@ -1,6 +1,6 @@
 package dev.decant.sim.story;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -65,8 +65,9 @@ final class NodeCommands {
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);
                 case "crowd" -> node.drive().setCrowded(true);
- case "spoil" -> node.drive().folders().forEach(it -> it.spoil(words.word(3).getBytes(UTF_8)));
- case "die" -> node.die();
+                case "spoil" ->
+                    node.drive().folders().forEach(it -> it.spoil(words.word(3).getBytes(UTF_8)));
+                case "die" -> node.die();
                 case "pause" -> node.machine().pause(Faults.UNTIL_RECOVERED);
                 case "recover" -> node.recover();
                 case "skew" -> node.skew(StoryCommand.duration(words.word(3)).toNanos());

@@ -28,7 +28,9 @@ record StoryWorld(World world, Deployment deployment, InvariantChecker invariant
         List<String> sites = List.of(deploy.word(1).split(","));
         World world = founded(seed, sites, deploy);
 
-        Limits limits = new StoryLimits(deploy.number("log-backlog", Limits.STANDARD.logBacklog()), deploy.duration("round-rest", Limits.STANDARD.roundRest()));
+        Limits limits = new StoryLimits(
+                deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
+                deploy.duration("round-rest", Limits.STANDARD.roundRest()));
         Deployment deployment = new Deployment(
                 world,
                 new Deployment.Shape(

@@ -6,6 +6,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.call.Answer;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.PeerCalls.Batch;
 import dev.decant.store.replica.PeerCalls.Trimmed;
@@ -23,6 +24,8 @@ final class Comparisons {
     /** One comparison at a time with each site: the next is then mostly not needed. */
     private record Turns(ConcurrencyLimiter limiter, Map<Shard, Progress> progress) {}
 
+    private record Heard(long run, LogVector vector) {}
+
     private final Core core;
     private final Links links;
     private final Map<String, Turns> bySite = new TreeMap<>();
@@ -32,12 +35,17 @@ final class Comparisons {
      */
     private final Map<Shard, LogVector> compared = new HashMap<>();
 
+    /** Each sender's latest vector. Many batches may wait, and one comparison then does for all that came before it began. */
+    private final Map<ReplicaId, Heard> latest = new HashMap<>();
+
     Comparisons(Core core, Links links) {
         this.core = core;
         this.links = links;
     }
 
     CompletableFuture<Void> run(Answer<?> sender, Batch batch) {
+        long run = sender.voice().run();
+        latest.put(sender.from().id(), new Heard(run, latestOf(sender, batch)));
         if (batch.trimmed().isEmpty()) {
             if (batch.cutAt().isEmpty()) {
                 compared.values().removeIf(core.state().vector()::covers);
@@ -54,6 +62,11 @@ final class Comparisons {
                         .thenRun(() -> turns.progress.remove(trimmed.shard()))));
     }
 
+    private LogVector latestOf(Answer<?> sender, Batch batch) {
+        Heard heard = latest.get(sender.from().id());
+        return heard != null && heard.run == sender.voice().run() ? heard.vector.raise(batch.vector()) : batch.vector();
+    }
+
     private boolean isNeeded(Trimmed trimmed) {
         LogVector has = core.state().vector().raise(compared.getOrDefault(trimmed.shard(), LogVector.EMPTY));
         return !has.covers(trimmed.upTo())
@@ -65,7 +78,8 @@ final class Comparisons {
         Progress earlier = progress.get(shard);
         Progress at = earlier != null && earlier.run == run
                 ? earlier
-                : new Progress(run, batch.vector(), Key.first(shard.range().from()));
+                : new Progress(
+                        run, latestOf(sender, batch), Key.first(shard.range().from()));
         Intake intake = new Intake(core, links, sender);
         return links.callAgain(sender, PeerCalls.COMPARE, new PeerCalls.Compare(shard, at.next))
                 .thenCompose(page -> {

@@ -80,7 +80,7 @@ public final class MarkReader {
     }
 
     /** Of a quorum of this site that serves the shard, once that covers the vector. */
-    CompletableFuture<List<Answer<Mark>>> covering(Shard shard, LogVector vector, Duration patience) {
+    public CompletableFuture<List<Answer<Mark>>> covering(Shard shard, LogVector vector, Duration patience) {
         ReplicaCalls.Cover cover = new ReplicaCalls.Cover(vector, List.of(shard), patience);
         return quorums.askAll(
                 shard.group(),
