@@ -22,6 +22,7 @@
     <module>server</module>
     <module>storage</module>
     <module>cluster</module>
+    <module>upgrade</module>
     <module>sim</module>
     <module>lab</module>
     <module>cli</module>

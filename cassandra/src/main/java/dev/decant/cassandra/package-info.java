@@ -1,2 +1,0 @@
-/** The ports over CQL, and the schema. */
-package dev.decant.cassandra;

@@ -1,0 +1,23 @@
+/** How an upgrade has a mover bring in rows from outside the store. */
+public interface MoverPlugin {
+    MoverPlugin NONE = new MoverPlugin() {};
+
+    /** Empty unless the pass is one of its own, which another mover may have offered. */
+    default Optional<ChunkCopier> copierOf(RangePass pass) {
+        return Optional.empty();
+    }
+
+    /** Lets it keep steps away from storages that still lack rows. */
+    default StepWork around(StepWork work) {
+        return work;
+    }
+
+    default List<PeriodicTask> routines(MoverMembership membership, PassRunner passes) {
+        return List.of();
+    }
+
+    /** Done when the store has every row. Until then no barrier shows that the sites agree. */
+    default CompletableFuture<Void> whenWhole() {
+        return Async.done();
+    }
+}

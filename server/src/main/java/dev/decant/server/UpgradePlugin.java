@@ -1,0 +1,22 @@
+/** What a server or a mover loads if its configuration still names rings of Cassandra. */
+public interface UpgradePlugin {
+    /** One process's use of those rings. */
+    interface Attachment {
+        /** For all that serves clients. */
+        Ports ports();
+
+        MoverPlugin mover(Settings settings);
+    }
+
+    /**
+     * @param storage the field of that name in the configuration
+     * @throws IllegalArgumentException if that cannot be used
+     */
+    Attachment attach(JsonNode storage, NettyLoop loop, StoreClient store, Ports ports, UpgradeWatch watch);
+
+    static UpgradePlugin load() {
+        return ServiceLoader.load(UpgradePlugin.class)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("\"storage\" needs decant-upgrade's jar on the class path"));
+    }
+}

@@ -1,0 +1,39 @@
+/**
+ * The rings, as a server or a mover uses them. It is confined to the process's loop. It connects to the rings of its
+ * configuration and to no others, so nothing that is stored or sent can draw their credentials elsewhere.
+ */
+public final class RingClient {
+    private static final String LINES =
+            "SELECT key, writetime(value), value FROM %s.lines WHERE shelf = ? AND sheet = ? AND key >= ? LIMIT ?";
+
+    private final Map<String, RingSession> rings = new LinkedHashMap<>();
+    private final KeyspaceClient catalog;
+    private final CqlRowStore rows;
+
+    /** It waits for no ring: calls to one fail until it answers. */
+    public RingClient(RingsConfig config, NettyLoop loop) {
+        config.rings().keySet().forEach(name -> rings.put(name, new RingSession(name, config, loop, loop.netty())));
+        catalog = new KeyspaceClient(Keyspaces.CATALOG, requireNonNull(rings.get(config.catalogRing())), loop);
+        rows = new CqlRowStore(loop, rings);
+    }
+
+    public CqlRowStore rows() {
+        return rows;
+    }
+
+    /** Of a partition that all sites share, at this site's quorum. It fails once the catalog is {@linkplain OldCatalog#shut shut}. */
+    public CompletableFuture<List<MetadataRow>> readCatalog(MetadataPartition partition, String from, int limit) {
+        return catalog.prepare(LINES)
+                .thenCompose(select -> catalog.execute(
+                        select.bind(partition.name(), partition.name(), from, limit), StatementProfile.QUICK))
+                .thenApply(answer -> {
+                    List<MetadataRow> lines = new ArrayList<>();
+                    answer.currentPage().forEach(found -> lines.add(OldCatalog.rowOf(found)));
+                    return lines;
+                });
+    }
+
+    public void close() {
+        rings.values().forEach(RingSession::close);
+    }
+}

@@ -1,0 +1,93 @@
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.servererrors.UnauthorizedException;
+
+/** One ring, for a command that may block. What the ring fails to do is {@link Unavailable}. */
+public final class RingTool implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private final String name;
+    private final CqlSession session;
+
+    /** The schema is read and changed through one node, so that each statement can follow the last at once. */
+    private @Nullable Node schemaNode;
+
+    public RingTool(RingsConfig config, String name) {
+        this.name = name;
+        this.session = DriverSettings.connect(config, name);
+        session.setSchemaMetadataEnabled(false);
+    }
+
+    /** Takes retired sites out of the keyspaces that they share with the others, so that a read at every replica can do without them. */
+    public void leaveOut(List<String> retired, List<String> remaining) {
+        for (Row keyspace : schema("SELECT keyspace_name, replication FROM system_schema.keyspaces")) {
+            String keyspaceName = String.valueOf(keyspace.getString(0));
+            Map<String, String> replication = new TreeMap<>(requireNonNull(keyspace.getMap(1, String.class, String.class)));
+            // A marker of a fence names only retired sites.
+            if (keyspaceName.startsWith(Keyspaces.PREFIX)
+                    && remaining.stream().anyMatch(replication::containsKey)
+                    && replication.keySet().removeAll(retired)) {
+                alter("ALTER KEYSPACE %s WITH replication = %s"
+                        .formatted(
+                                keyspaceName,
+                                replication.entrySet().stream()
+                                        .map(it -> "'%s': '%s'".formatted(it.getKey(), it.getValue()))
+                                        .collect(Collectors.joining(", ", "{", "}"))));
+            }
+        }
+    }
+
+    void run(SimpleStatement statement) {
+        forEach(statement, found -> {});
+    }
+
+    void forEach(SimpleStatement statement, Consumer<Row> visitor) {
+        try {
+            session.execute(statement.setTimeout(PATIENCE)).forEach(visitor);
+        } catch (UnauthorizedException e) {
+            throw new IllegalStateException(
+                    "ring %s does not let this user run \"%s\": grant that, or run it yourself".formatted(name, statement.getQuery()), e);
+        } catch (DriverException e) {
+            schemaNode = null;
+            throw new Unavailable("every node of ring %s to answer (%s)".formatted(name, DriverSettings.reason(e)), e);
+        }
+    }
+
+    List<Row> schema(String query, Object... values) {
+        List<Row> rows = new ArrayList<>();
+        forEach(SimpleStatement.newInstance(query, values).setNode(schemaNode()), rows::add);
+        return rows;
+    }
+
+    void alter(String statement) {
+        schema(statement);
+    }
+
+    /** The driver's own check passes over the nodes of other sites, since it has no connection to them. */
+    void requireAgreement(List<String> sites) {
+        UUID version = schema("SELECT schema_version FROM system.local").get(0).getUuid(0);
+        List<String> behind = schema("SELECT peer, schema_version, data_center FROM system.peers_v2").stream()
+                .filter(peer -> !Objects.equals(version, peer.getUuid(1)) && sites.contains(String.valueOf(peer.getString(2))))
+                .map(peer -> requireNonNull(peer.getInetAddress(0)).getHostAddress())
+                .toList();
+        if (!behind.isEmpty()) {
+            throw new Unavailable("these nodes of ring %s to show its new schema: %s".formatted(name, behind));
+        }
+    }
+
+    private @Nullable Node schemaNode() {
+        if (schemaNode == null) {
+            try {
+                schemaNode = session.execute("SELECT key FROM system.local").getExecutionInfo().getCoordinator();
+            } catch (DriverException e) {
+                throw new Unavailable("a node of ring %s to answer (%s)".formatted(name, DriverSettings.reason(e)), e);
+            }
+        }
+        return schemaNode;
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+}

@@ -1,0 +1,41 @@
+/**
+ * The field {@code storage} of a server's or a mover's configuration, as the earlier release had it.
+ *
+ * @param site also the name of this site's datacenter in every ring
+ */
+public record RingsConfig(
+        String site, Map<String, RingConfig> rings, String catalogRing, Map<String, Keyspace> placements) {
+    /** @param profile {@code hot} or {@code cold} */
+    public record Keyspace(String ring, String profile) {}
+
+    public RingsConfig {
+        if (site == null || rings == null || catalogRing == null || placements == null) {
+            throw new IllegalArgumentException("storage needs a site, rings, a catalogRing and placements");
+        }
+        Stream.concat(Stream.of(catalogRing), placements.values().stream().map(Keyspace::ring))
+                .filter(name -> rings.get(name) == null)
+                .findFirst()
+                .ifPresent(name -> {
+                    throw new IllegalArgumentException("no ring is named \"" + name + "\"; there are " + rings.keySet());
+                });
+    }
+
+    public static RingsConfig of(JsonNode storage) {
+        return Json.read(Json.write(storage), RingsConfig.class);
+    }
+
+    /** The catalog records only those that an operator has added or closed. */
+    public List<Placement> configuredPlacements() {
+        return placements.entrySet().stream()
+                .map(it -> new Placement(
+                        new PlacementName(it.getKey(), it.getValue().ring).fullName(),
+                        "cold".equalsIgnoreCase(it.getValue().profile),
+                        false,
+                        List.of()))
+                .toList();
+    }
+
+    RingConfig ring(String name) {
+        return requireNonNull(rings.get(name), name);
+    }
+}

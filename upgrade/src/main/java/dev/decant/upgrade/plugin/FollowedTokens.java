@@ -1,0 +1,54 @@
+/**
+ * The catalog, in which each read of tokens first fetches what the old catalog has of them. Until it is shut out, a server of the
+ * earlier release can make or revoke a token, and that must take effect here as soon as anywhere.
+ */
+record FollowedTokens(MetadataStore own, OldReads old, UpgradeWatch watch) implements MetadataStore {
+    private static final List<MetadataPartition> FOLLOWED = List.of(Tokens.PARTITION, FirstToken.PARTITION);
+
+    interface OldReads {
+        CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit);
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
+        if (!isFollowing() || !FOLLOWED.contains(partition)) {
+            return own.read(partition, from, limit);
+        }
+        return old.read(partition, from, limit)
+                // It may have been shut since this process last looked.
+                .exceptionallyCompose(failure -> watch.refresh()
+                        .thenCompose(looked -> isFollowing() ? CompletableFuture.failedFuture(failure) : completedFuture(List.of())))
+                .thenCombine(own.read(partition, from, limit), (theirs, ours) -> merge(partition, from, limit, theirs, ours))
+                .thenCompose(merged -> merged);
+    }
+
+    private boolean isFollowing() {
+        return !watch.hasReached(UpgradeStage.SHUTTING_OUT);
+    }
+
+    private CompletableFuture<List<MetadataRow>> merge(
+            MetadataPartition partition, String from, int limit, List<MetadataRow> theirs, List<MetadataRow> ours) {
+        Map<String, MetadataRow> had = ours.stream().collect(Collectors.toMap(MetadataRow::key, row -> row));
+        List<MetadataRow> lacking = theirs.stream()
+                .filter(row -> !had.containsKey(row.key()) || MetadataRow.PRECEDENCE.compare(had.get(row.key()), row) < 0)
+                .toList();
+        return lacking.isEmpty()
+                ? completedFuture(ours)
+                : own.write(partition, lacking).thenCompose(written -> own.read(partition, from, limit));
+    }
+
+    @Override
+    public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> rows) {
+        return own.write(partition, rows);
+    }
+
+    @Override
+    public CompletableFuture<Void> erase(MetadataPartition partition, String first, String last, long stamp) {
+        return own.erase(partition, first, last, stamp);
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
+        return own.settle(partition, from, limit);
+    }
+}

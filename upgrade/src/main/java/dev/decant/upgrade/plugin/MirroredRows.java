@@ -1,0 +1,118 @@
+/**
+ * Until a storage is copied, its rows on the ring and those in the store act as one {@link LiveSet}, with the ring as the primary.
+ * Such a server can work beside one of the earlier release, which uses only the ring, and later beside one that has heard of
+ * the copy and uses only the store. Those two never meet: no copy begins before the earlier release is shut out.
+ */
+final class MirroredRows implements RowStore {
+    private static final Duration LOOK_AGAIN_AFTER = Duration.ofSeconds(5);
+
+    /** Where else a storage has rows, as last seen. Once that is nowhere, it stays so. */
+    private static final class Known {
+        CompletableFuture<Optional<Storage>> onRing;
+        long askedAt;
+
+        Known(CompletableFuture<Optional<Storage>> onRing, long askedAt) {
+            this.onRing = onRing;
+            this.askedAt = askedAt;
+        }
+    }
+
+    private final Ports own;
+    private final RowStore old;
+    private final Ports either;
+    private final OldStorages storages;
+    private final BooleanSupplier isDone;
+    private final Map<String, Known> known = new HashMap<>();
+
+    MirroredRows(Ports own, RowStore old, OldStorages storages, BooleanSupplier isDone) {
+        this.own = own;
+        this.old = old;
+        this.storages = storages;
+        this.isDone = isDone;
+        this.either = new Ports(own.loop(), own.metadata(), new ByGroups(), own.capacity(), own.wakeup(), own.events());
+    }
+
+    @Override
+    public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
+        return route(storage, () -> own.rows().read(storage, key), ring -> both(ring, storage).read(key));
+    }
+
+    @Override
+    public CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
+        return route(storage, () -> own.rows().latest(storage, key), ring -> both(ring, storage).latest(key));
+    }
+
+    @Override
+    public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
+        return route(
+                storage,
+                () -> own.rows().write(storage, rows),
+                ring -> CompletableFuture.allOf(old.write(ring, rows), own.rows().write(storage, rows)));
+    }
+
+    @Override
+    public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
+        return route(storage, () -> own.rows().scan(storage, range, limit), ring -> both(ring, storage).scan(range, limit));
+    }
+
+    private LiveSet both(Storage onRing, Storage storage) {
+        return new LiveSet(either, List.of(onRing, storage));
+    }
+
+    private <T> CompletableFuture<T> route(
+            Storage storage, Supplier<CompletableFuture<T>> alone, Function<Storage, CompletableFuture<T>> mirrored) {
+        if (isDone.getAsBoolean()) {
+            known.clear();
+            return alone.get();
+        }
+        return onRing(storage).thenCompose(ring -> ring.map(mirrored).orElseGet(alone));
+    }
+
+    /** Only the first request for a storage waits for the catalog. */
+    private CompletableFuture<Optional<Storage>> onRing(Storage storage) {
+        long now = own.loop().nanos();
+        Known last = known.get(storage.id());
+        if (last == null || last.onRing.isCompletedExceptionally()) {
+            Known first = new Known(ask(storage), now);
+            known.put(storage.id(), first);
+            return first.onRing;
+        }
+        if (last.onRing.getNow(Optional.empty()).isPresent() && now - last.askedAt > LOOK_AGAIN_AFTER.toNanos()) {
+            last.askedAt = now;
+            CompletableFuture<Optional<Storage>> again = ask(storage);
+            Async.bestEffort(again.thenAccept(ring -> last.onRing = ring.isEmpty() ? again : last.onRing));
+        }
+        return last.onRing;
+    }
+
+    private CompletableFuture<Optional<Storage>> ask(Storage storage) {
+        return storages.uncopied(storage).thenApply(entry -> entry.map(OldStorages.Entry::onRing));
+    }
+
+    /** A storage that names no group is on a ring. */
+    private final class ByGroups implements RowStore {
+        private RowStore of(Storage storage) {
+            return storage.runs().isEmpty() ? old : own.rows();
+        }
+
+        @Override
+        public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
+            return of(storage).read(storage, key);
+        }
+
+        @Override
+        public CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
+            return of(storage).latest(storage, key);
+        }
+
+        @Override
+        public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
+            return of(storage).write(storage, rows);
+        }
+
+        @Override
+        public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
+            return of(storage).scan(storage, range, limit);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+/** The rings behind the port for rows. They keep no claims and tell no clocks, so versions are chosen as the earlier release did. */
+record OldRows(CqlRowStore rings) implements RowStore {
+    @Override
+    public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
+        return rings.read(storage, key);
+    }
+
+    @Override
+    public CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
+        return read(storage, key).thenApply(row -> new LatestVersion(row.map(Row::micros).orElse(0L), List.of()));
+    }
+
+    /** A row that is only a claim has no version. */
+    @Override
+    public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
+        return rings.write(storage, rows.stream().filter(row -> row.micros() >= 0).toList());
+    }
+
+    @Override
+    public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
+        return rings.scan(storage, range, limit);
+    }
+}

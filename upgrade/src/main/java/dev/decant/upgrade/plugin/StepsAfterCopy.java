@@ -1,0 +1,31 @@
+/**
+ * A fill or a carry reads replicas, and would miss the rows that are still on a ring. So no step is confirmed for a table until its
+ * storages are copied. Only a deletion goes ahead, as far as its purge, since it reads nothing.
+ */
+record StepsAfterCopy(StepWork work, Function<TableIncarnation, CompletableFuture<Void>> requireCopied) implements StepWork {
+    @Override
+    public CompletableFuture<CopyTotals> perform(MoveTask task, Step step, TableIncarnation incarnation) {
+        return (task.order().isDeletion() && step != Step.PURGED ? Async.done() : requireCopied.apply(incarnation))
+                .thenCompose(copied -> work.perform(task, step, incarnation));
+    }
+
+    @Override
+    public CompletableFuture<Void> answeredLately(Storage target) {
+        return work.answeredLately(target);
+    }
+
+    @Override
+    public CompletableFuture<Void> beforePromotion(MoveTask task) {
+        return requireCopied.apply(task.incarnation()).thenCompose(copied -> work.beforePromotion(task));
+    }
+
+    @Override
+    public CompletableFuture<Void> beforeSwitch(MoveTask task, TableIncarnation incarnation) {
+        return requireCopied.apply(incarnation).thenCompose(copied -> work.beforeSwitch(task, incarnation));
+    }
+
+    @Override
+    public Optional<String> obstacle(Step step) {
+        return work.obstacle(step);
+    }
+}

@@ -1,0 +1,32 @@
+/** The plug-in. It lets go of the old rings when the upgrade is done, so that no process has to restart for that. */
+public final class Takeover implements UpgradePlugin {
+    @Override
+    public Attachment attach(JsonNode storage, NettyLoop loop, StoreClient store, Ports own, UpgradeWatch watch) {
+        RingsConfig config = RingsConfig.of(storage);
+        if (!config.site().equals(store.access().site())) {
+            throw new IllegalArgumentException("give storage the same site as the process");
+        }
+        RingClient rings = new RingClient(config, loop);
+        OldStorages storages = new OldStorages(own.metadata());
+        // Requests that began on both stores may end first.
+        watch.when(UpgradeStage.DONE).thenRun(() -> loop.after(Duration.ofMinutes(1), rings::close));
+        Ports ports = new Ports(
+                loop,
+                new FollowedTokens(own.metadata(), rings::readCatalog, watch),
+                new MirroredRows(own, new OldRows(rings.rows()), storages, () -> watch.hasReached(UpgradeStage.DONE)),
+                own.capacity(),
+                own.wakeup(),
+                own.events());
+        return new Attachment() {
+            @Override
+            public Ports ports() {
+                return ports;
+            }
+
+            @Override
+            public MoverPlugin mover(Settings settings) {
+                return new StorageCopies(own, settings, storages, watch, new RingChunks(store, settings, rings.rows()));
+            }
+        };
+    }
+}
