@@ -1,0 +1,31 @@
+/** Tells which processes of one kind still run, by whether their rows in each site's catalog go on changing. */
+final class Heartbeats {
+    private record Since(long stamp, long nanos) {}
+
+    private final Function<String, List<MetadataRow>> rowsOfSite;
+    private final Duration silence;
+    private final Map<String, Since> seen = new HashMap<>();
+
+    Heartbeats(Function<String, List<MetadataRow>> rowsOfSite, Duration silence) {
+        this.rowsOfSite = rowsOfSite;
+        this.silence = silence;
+    }
+
+    /** One that was killed counts until it has been silent long enough. One that stopped in good order has no row. */
+    List<String> running(List<String> sites) {
+        List<String> running = new ArrayList<>();
+        for (String site : sites) {
+            long began = System.nanoTime();
+            for (MetadataRow row : rowsOfSite.apply(site)) {
+                Since since = seen.merge(
+                        site + "/" + row.key(),
+                        new Since(row.stamp(), System.nanoTime()),
+                        (before, now) -> before.stamp == now.stamp ? before : now);
+                if (began - since.nanos < silence.toNanos()) {
+                    running.add(HeartbeatTable.nameOf(row.key()));
+                }
+            }
+        }
+        return running.stream().distinct().toList();
+    }
+}

@@ -1,0 +1,86 @@
+/** The store that takes over, as the command reaches it from one site. */
+final class NewCluster implements AutoCloseable {
+    private final Config config;
+    private final NettyLoop loop = new NettyLoop(Clock.systemUTC());
+    private final Map<String, StoreClient> bySite = new HashMap<>();
+    private final StoreClient store;
+    private final Barriers barriers;
+    private final Heartbeats processes;
+
+    NewCluster(Config config, Duration silence) {
+        this.config = config;
+        this.store = in(config.site());
+        this.barriers = new Barriers(store.quorums(), store.limits());
+        this.processes = new Heartbeats(
+                site -> Stream.of(ServerRegistry.PARTITION, MoverMembership.PARTITION)
+                        .flatMap(partition -> read(site, partition).stream())
+                        .toList(),
+                silence);
+    }
+
+    StoreClient store() {
+        return store;
+    }
+
+    /** As a process of that site would use it. */
+    StoreClient in(String site) {
+        return bySite.computeIfAbsent(site, it -> config.store().open(loop, it, config.lease(), (event, subject, detail) -> {}));
+    }
+
+    <T> T await(Supplier<CompletableFuture<T>> step) {
+        return loop.await(step);
+    }
+
+    /** Without placements, so that the stage is the first thing in the catalog. */
+    void found(List<String> sites, FoundingPlan plan) {
+        List<NodeRef> nodes = plan.nodes().stream().filter(it -> sites.contains(it.site())).toList();
+        await(() -> new ClusterFounder(store).found(sites, nodes, plan.catalogRing(), List.of()));
+        if (await(() -> UpgradeStage.settle(store.metadata())).isPresent()) {
+            return;
+        }
+        if (!await(() -> store.metadata().settle(CatalogIndexes.DIRECTORY, "", 1)).isEmpty()) {
+            throw new IllegalStateException("the new nodes already have tables of their own: upgrade onto empty ones");
+        }
+        reach(UpgradeStage.BEGUN);
+    }
+
+    String id() {
+        return HexFormat.of().toHexDigits(await(store.charters()::get).cluster());
+    }
+
+    /** Those that are not retired. */
+    List<String> sites() {
+        return await(store::sites);
+    }
+
+    Optional<UpgradeStage> stage() {
+        return await(() -> UpgradeStage.read(store.metadata()));
+    }
+
+    /** Every site has the stage when it returns, and had all that came before it first. */
+    void reach(UpgradeStage stage) {
+        spreadCatalog();
+        await(() -> stage.record(store.metadata()));
+        spreadCatalog();
+    }
+
+    void spreadCatalog() {
+        List<String> sites = sites();
+        await(() -> Async.map(sites, site -> barriers.pass(Group.CATALOG, config.site(), site)));
+    }
+
+    /** The servers and movers that work on it. */
+    List<String> processes(List<String> sites) {
+        return processes.running(sites);
+    }
+
+    List<MetadataRow> read(String site, MetadataPartition partition) {
+        MetadataStore metadata = in(site).metadata();
+        return await(() -> MetadataReads.all((from, limit) -> metadata.read(partition, from, limit), Limits.STANDARD.partitionPageLines()));
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

@@ -1,0 +1,125 @@
+/** The earlier release, as its catalog shows it. */
+final class OldCluster implements AutoCloseable {
+    private static final String ROSTER = "roster";
+    private static final String SECRETS = "reservation-secrets";
+    private static final String BLOCKER = "upgrade@0";
+    private static final int SECRET_BYTES = 32;
+
+    private final Config config;
+    private final OldCatalog catalog;
+    private final Heartbeats servers;
+    private final Heartbeats movers;
+
+    OldCluster(Config config, RingsConfig rings, Duration silence) {
+        this.config = config;
+        this.catalog = new OldCatalog(rings);
+        this.servers = new Heartbeats(this::roster, silence);
+        this.movers = new Heartbeats(site -> catalog.of(site).read("movers"), silence);
+    }
+
+    OldCatalog catalog() {
+        return catalog;
+    }
+
+    SiteFacts sites() {
+        catalog.requireFormat();
+        if (!catalog.of(config.site()).read("retired").isEmpty()) {
+            throw new IllegalStateException("site " + config.site() + " is retired: upgrade from another");
+        }
+        return new SiteFacts(
+                config.site(),
+                config.sites(),
+                catalog.shared().read("sites").stream()
+                        .map(row -> RecordCodec.read(
+                                row.value(),
+                                in -> new SiteFact(in.text(), in.code(SiteFact.Stage.class), in.list(RecordCodec.In::text))))
+                        .toList());
+    }
+
+    List<String> servers(List<String> sites) {
+        return servers.running(sites);
+    }
+
+    List<String> movers(List<String> sites) {
+        return movers.running(sites);
+    }
+
+    /** By table. */
+    Map<String, List<Fact>> facts() {
+        Map<String, List<Fact>> facts = new TreeMap<>();
+        catalog.shared().forEach("facts", line -> {
+            String table = line.partition().substring(line.partition().indexOf('#') + 1);
+            try {
+                facts.computeIfAbsent(table, any -> new ArrayList<>()).add(Fact.of(line.row()));
+            } catch (Unavailable unreadable) {
+                throw new IllegalStateException(
+                        "the fact %s of table %s cannot be read: %s".formatted(line.row().key(), table, unreadable.getMessage()),
+                        unreadable);
+            }
+        });
+        return facts;
+    }
+
+    /**
+     * Enters a server that no mover of the earlier release can read, so that none ends a handshake. One that was forgotten can then
+     * promote nothing, and the servers of both releases go on sharing a storage.
+     */
+    void blockHandshakes(List<String> sites) {
+        byte[] laterFormat = {3};
+        CRC32C checksum = new CRC32C();
+        checksum.update(laterFormat);
+        byte[] value = ByteBuffer.allocate(1 + Integer.BYTES).put(laterFormat).putInt((int) checksum.getValue()).array();
+        // Above the erasure of an earlier try, whatever this machine's clock says.
+        for (String site : sites) {
+            for (long stamp = System.currentTimeMillis(); blocker(site).isEmpty(); stamp *= 2) {
+                catalog.of(site).write(ROSTER, new MetadataRow(BLOCKER, stamp, value));
+            }
+        }
+    }
+
+    void unblockHandshakes(List<String> sites) {
+        sites.forEach(site -> blocker(site).ifPresent(row -> catalog.of(site).erase(ROSTER, row)));
+    }
+
+    /** Or a server of each release might make its own, and refuse the other's reservations. */
+    void ensureReservationSecrets(List<String> sites) {
+        SecureRandom random = new SecureRandom();
+        for (String site : sites) {
+            if (catalog.of(site).read(SECRETS).isEmpty()) {
+                byte[] secret = new byte[SECRET_BYTES];
+                random.nextBytes(secret);
+                catalog.of(site).write(SECRETS, new MetadataRow(HexFormat.of().toHexDigits(random.nextLong()), 1, RecordCodec.out().bytes(secret).seal()));
+            }
+        }
+    }
+
+    /** Of any server that may hold one. */
+    Duration longestLease(List<String> sites) {
+        return sites.stream()
+                .flatMap(site -> roster(site).stream())
+                .map(row -> RecordCodec.read(row.value(), OldCluster::leaseOf))
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
+    }
+
+    private static Duration leaseOf(RecordCodec.In heartbeat) {
+        Duration lease = Duration.ofMillis(heartbeat.number());
+        heartbeat.text();
+        heartbeat.list(log -> Map.entry(log.text(), log.number()));
+        heartbeat.bytes();
+        return lease;
+    }
+
+    private List<MetadataRow> roster(String site) {
+        return catalog.of(site).read(ROSTER).stream().filter(row -> !row.key().equals(BLOCKER)).toList();
+    }
+
+    private Optional<MetadataRow> blocker(String site) {
+        return catalog.of(site).read(ROSTER).stream().filter(row -> row.key().equals(BLOCKER)).findFirst();
+    }
+
+    @Override
+    public void close() {
+        catalog.close();
+    }
+}
