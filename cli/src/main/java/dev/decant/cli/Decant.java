@@ -1,5 +1,7 @@
 package dev.decant.cli;
 
+import dev.decant.cli.verb.UpgradeVerb;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.cli.file.LocalPath;
@@ -78,6 +80,7 @@ public final class Decant {
             DaemonCommand.Server.class,
             DaemonCommand.Mover.class,
             InitVerb.class,
+            UpgradeVerb.class,
             DoctorVerb.class,
             Lab.class,
             ShellCompletion.class,

@@ -79,6 +79,9 @@ public final class ClusterCommand {
                     boolean rebooted,
             @Mixin Dir dir) {
         LocalCluster cluster = dir.cluster();
+        if (cluster.file().predatesTheStore() && cluster.processes().stream().noneMatch(UpgradeLayout::isNewNode)) {
+            throw LocalCluster.earlierRelease(cluster.dir());
+        }
         if (rebooted) {
             cluster.loseMemory(name);
         }

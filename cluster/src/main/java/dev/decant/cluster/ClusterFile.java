@@ -131,8 +131,7 @@ public record ClusterFile(
         List<ClusterProcess> changed = processes.stream()
                 .map(member -> member.name().equals(name) ? member.withPid(pid) : member)
                 .toList();
-        return new ClusterFile(
-                token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, changed);
+        return withProcesses(changed);
     }
 
     /** Whether a release before 0.3.0 wrote it. */
@@ -143,6 +142,14 @@ public record ClusterFile(
     ClusterFile foundedAs(String id) {
         return new ClusterFile(
                 token, ca, placements, sites, delay, lease, catalogRing, rings, store, id, linkPid, processes);
+    }
+
+    ClusterFile withProcesses(List<ClusterProcess> members) {
+        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, members);
+    }
+
+    ClusterFile upgraded() {
+        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, "own", cluster, linkPid, processes);
     }
 
     ClusterFile withLinkPid(long pid) {

@@ -69,7 +69,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             makeRoom(folder);
             LocalClusterFiles clusterFiles =
-                    new LocalClusterFiles(folder, shape, LoopbackAddresses.draw(new SecureRandom()), folder.jars());
+                    new LocalClusterFiles(folder, shape, new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom())).topology(), folder.jars());
             clusterFiles.write();
             return clusterFiles;
         } catch (IOException e) {
@@ -79,6 +79,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A cluster that is down gives way to the new one; one that still runs does not. */
     private static void makeRoom(ClusterFolder folder) throws IOException {
+        if (Files.exists(folder.clusterFile()) && ClusterFile.read(folder.clusterFile()).predatesTheStore()) {
+            throw earlierRelease(folder.root());
+        }
         if (Files.exists(folder.clusterFile())
                 && attach(folder.root()).children().stream().anyMatch(ChildProcess::isRunning)) {
             throw new ClusterException("a cluster is running in " + folder.root() + "; `cluster down` ends it");
@@ -87,6 +90,11 @@ public final class LocalCluster implements AutoCloseable {
             folder.clear();
         }
         folder.create();
+    }
+
+    static ClusterException earlierRelease(Path dir) {
+        return new ClusterException(
+                "the cluster in %s is on Cassandra: `decant upgrade --dir %s` starts it and brings its tables over".formatted(dir, dir));
     }
 
     public static LocalCluster attach(Path dir) {
@@ -184,20 +192,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** For a cluster of this shape that another release brought up: each process runs this one from its next start. */
-    public void installThisRelease(ClusterShape shape) {
-        LoopbackAddresses addresses =
-                LoopbackAddresses.around(processes().get(0).address());
-        try {
-            LocalClusterFiles files = new LocalClusterFiles(folder, shape, addresses, folder.upgradedJars());
-            Optional.ofNullable(file().cluster()).ifPresent(files::foundedAs);
-            files.writeProcesses();
-        } catch (IOException e) {
-            throw new ClusterException("cannot write the cluster's files", e);
-        }
-    }
-
-    /** Whether its present run is on the jars of {@link #installThisRelease}. */
+    /** Whether its present run is on the jars that {@code decant upgrade} has brought. */
     public boolean isUpgraded(ClusterProcess member) {
         return child(member.name()).hasFileOpenIn(folder.upgradedJars());
     }

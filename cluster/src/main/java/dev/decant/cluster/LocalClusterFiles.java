@@ -1,5 +1,12 @@
 package dev.decant.cluster;
 
+import dev.decant.server.Config;
+import dev.decant.cluster.faults.FaultInjectedService;
+import dev.decant.server.FoundingPlan;
+import dev.decant.server.json.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+
 import dev.decant.cluster.faults.FaultHooks;
 import dev.decant.cluster.faults.FaultInjectedNode;
 import dev.decant.cluster.faults.LoopbackAddresses;
@@ -32,13 +39,13 @@ final class LocalClusterFiles {
     private final Path jarFolder;
     private Credentials credentials;
 
-    LocalClusterFiles(ClusterFolder folder, ClusterShape shape, LoopbackAddresses addresses, Path jarFolder)
+    LocalClusterFiles(ClusterFolder folder, ClusterShape shape, Topology topology, Path jarFolder)
             throws IOException {
         this.jarFolder = jarFolder;
         this.folder = folder;
         this.shape = shape;
         this.sizing = new HeapSizing(shape, MachineResources.ofThisProcess());
-        this.topology = new AddressAssignment(shape, addresses).topology();
+        this.topology = topology;
         this.credentials = Credentials.keptIn(folder.secrets(), shape.secure());
     }
 
@@ -56,15 +63,42 @@ final class LocalClusterFiles {
     }
 
     void writeProcesses() throws IOException {
-        List<Path> jars = ClassPaths.frozen(ClassPaths.ofDecant(), jarFolder);
-        writeNodes(jars);
-        writeLink(jars);
+        writeNodes();
+        writeLink(nodes().stream().map(ClusterProcess::address).toList());
+        writeServices();
+    }
+
+    void writeServices() throws IOException {
         for (ServiceProcess service : topology.services()) {
-            LaunchOptions launch = rigged(service.name(), service.address(), jars);
-            new ServiceFiles(topology, credentials, service)
-                    .render(sizing.of(service), launch, "dev.decant.cluster.faults.FaultInjectedService")
-                    .writeTo(launch.folder());
+            writeService(service, Optional.empty());
         }
+    }
+
+    void writeService(ServiceProcess service, Optional<JsonNode> oldRings) throws IOException {
+        LaunchOptions launch = rigged(service.name(), service.address());
+        new ServiceFiles(topology, credentials, service)
+                .render(sizing.of(service), launch, FaultInjectedService.class.getName(), oldRings)
+                .writeTo(launch.folder());
+    }
+
+    List<ClusterProcess> nodes() {
+        return topology.rings().stream()
+                .flatMap(ring -> ring.nodes().stream().map(it -> ClusterProcess.storage(ring, it, folder.data(it.name()))))
+                .toList();
+    }
+
+    FoundingPlan plan() {
+        return new StoreFiles(topology, credentials).plan();
+    }
+
+    /** What {@code decant upgrade} would be given on a real host. */
+    Config configOfCommand(String site, JsonNode oldRings) throws IOException {
+        ServiceProcess command = new ServiceProcess(ServiceProcess.Kind.MOVER, "upgrade", site, "localhost", 0);
+        Path certificates = folder.secrets().resolve(command.name());
+        new StoreFiles(topology, credentials).certify(command, new ProcessFiles()).writeTo(certificates);
+        return Json.read(
+                Json.write(new ServiceFiles(topology, credentials, command).config(certificates, Optional.of(oldRings))),
+                Config.class);
     }
 
     /** What {@code decant init} does. The cluster's id then goes into every configuration. */
@@ -90,10 +124,10 @@ final class LocalClusterFiles {
         topology = topology.foundedAs(id);
     }
 
-    private void writeNodes(List<Path> jars) throws IOException {
+    void writeNodes() throws IOException {
         for (Ring ring : topology.rings()) {
             for (Ring.Node node : ring.nodes()) {
-                LaunchOptions launch = rigged(node.name(), node.address(), jars);
+                LaunchOptions launch = rigged(node.name(), node.address());
                 new StoreFiles(topology, credentials)
                         .ofNode(
                                 ring,
@@ -107,16 +141,20 @@ final class LocalClusterFiles {
         }
     }
 
-    private void writeLink(List<Path> jars) throws IOException {
+    void writeLink(List<String> nodeAddresses) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(folder.switches().toString()));
-        topology.rings().forEach(ring -> ring.nodes().forEach(node -> arguments.add(node.address())));
-        LaunchOptions launch = new LaunchOptions(folder.config(LINK), jars, List.of("-XX:MaxDirectMemorySize=1g"));
+        arguments.addAll(nodeAddresses);
+        LaunchOptions launch = new LaunchOptions(folder.config(LINK), jars(), List.of("-XX:MaxDirectMemorySize=1g"));
         new ProcessFiles()
                 .command(sizing.link().options(), launch, WanProxy.class.getName(), arguments)
                 .writeTo(launch.folder());
     }
 
-    private LaunchOptions rigged(String name, String address, List<Path> classPath) {
-        return new LaunchOptions(folder.config(name), classPath, FaultHooks.options(address, folder.switches()));
+    private LaunchOptions rigged(String name, String address) throws IOException {
+        return new LaunchOptions(folder.config(name), jars(), FaultHooks.options(address, folder.switches()));
+    }
+
+    private List<Path> jars() throws IOException {
+        return ClassPaths.frozen(ClassPaths.ofDecant(), jarFolder);
     }
 }

@@ -1,5 +1,8 @@
 package dev.decant.server;
 
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +22,7 @@ import java.util.List;
  * @param allowPlaintext true to listen beyond loopback without TLS, which spares the certificates and TLS's CPU (not
  *     measured). Off, since tokens and documents would be sent in the clear. Turn it on only on a network that is yours
  *     alone, or behind a proxy that ends TLS there. No journal entry; see docs/security.md
+ * @param storage during an upgrade, the rings of Cassandra as the earlier release's file had them
  */
 public record Config(
         String name,
@@ -31,7 +35,8 @@ public record Config(
         String bootstrapTokenSha256,
         Tls tls,
         Boolean allowPlaintext,
-        StoreConfig store) {
+        StoreConfig store,
+        @Nullable JsonNode storage) {
     static final String ADDRESS = ".+:[0-9]{1,5}";
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,62}";
 
@@ -47,6 +52,7 @@ public record Config(
         listen = requireNonNullElse(listen, "127.0.0.1:8080");
         notice = requireNonNullElse(notice, Duration.ofSeconds(2));
         allowPlaintext = requireNonNullElse(allowPlaintext, false);
+        storage = storage == null || storage.isNull() ? null : storage;
         require(name == null || name.matches(NAME), "name must match " + NAME);
         require(site != null && sites != null && sites.contains(site), "give the sites, and as site one of them");
         require(store != null, "give the store");
@@ -61,9 +67,14 @@ public record Config(
     public static Config read(Path file) {
         try {
             byte[] text = Files.readAllBytes(file);
-            require(
-                    !Json.read(text, JsonNode.class).has("storage"),
-                    "\"storage\" names rings of Cassandra, which this release reads only in decant upgrade: see docs/upgrading.md");
+            JsonNode fields = Json.read(text, JsonNode.class);
+            if (fields.has("storage")) {
+                require(
+                        fields.has("store"),
+                        "\"storage\" names rings of Cassandra, which this release reads only in decant upgrade: see docs/upgrading.md");
+                // An earlier release's file has it, and needs only "store" added.
+                text = Json.write(((ObjectNode) fields).without("bulk"));
+            }
             return Json.read(text, Config.class);
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
@@ -85,7 +96,8 @@ public record Config(
                 bootstrapTokenSha256,
                 tls,
                 allowPlaintext || plaintext,
-                store);
+                store,
+                storage);
     }
 
     /** What the file may leave to the flags is checked here, before anything starts. */

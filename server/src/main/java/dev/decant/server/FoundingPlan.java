@@ -14,7 +14,7 @@ public record FoundingPlan(String catalogRing, List<Planned> placements, List<No
     public static final String FILE = "founding.json";
 
     public record Planned(String name, String ring, boolean cold) {
-        Placement placement() {
+        public Placement placement() {
             return new Placement(new PlacementName(name, ring).fullName(), cold, false);
         }
     }

@@ -25,7 +25,7 @@ final class MoverProcess implements ProcessRole {
     MoverProcess(SharedComponents components) {
         Ports ports = components.ports();
         Limits limits = components.settings().limits();
-        role = new MoverRole(ports, components.settings(), components.store());
+        role = new MoverRole(ports, components.settings(), components.store(), components.moverPlugin());
         sites = components.settings().siteRegistry();
         reports = components.reports();
         gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());

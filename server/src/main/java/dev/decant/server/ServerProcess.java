@@ -1,5 +1,7 @@
 package dev.decant.server;
 
+import dev.decant.operations.role.MoverPlugin;
+
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
@@ -82,7 +84,7 @@ public final class ServerProcess {
         List<RouteGroup> groups = new ArrayList<>(processRole.routes());
         groups.add(new HealthRoutes(this::isReady, components.meters()));
         this.listener = new HttpListener(
-                new Routes(groups),
+                new Routes(groups, components.upgrade()::admit),
                 components.authorizer(),
                 traffic,
                 Runtime.getRuntime().maxMemory());
@@ -125,7 +127,11 @@ public final class ServerProcess {
         UdpWakeupChannel wakeup = new UdpWakeupChannel(loop, resolve(config.advertisedHost()));
         EventListener events = new LoggingEventListener(meters);
         StoreClient store = config.store().open(loop, config.site(), config.lease(), events);
-        Ports ports = StorePorts.of(store, wakeup);
+        Ports own = StorePorts.of(store, wakeup);
+        UpgradeWatch upgrade = new UpgradeWatch(own, config.storage() != null);
+        Optional<UpgradePlugin.Attachment> oldRings = Optional.ofNullable(config.storage())
+                .map(storage -> UpgradePlugin.load().attach(storage, loop, store, own, upgrade));
+        Ports ports = oldRings.map(UpgradePlugin.Attachment::ports).orElse(own);
         SiteRegistry sites = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
         Settings settings = new Settings(
                 sites, config.name(), config.lease(), new PlacementRegistry(ports, Limits.STANDARD), Limits.STANDARD);
@@ -138,7 +144,7 @@ public final class ServerProcess {
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
         return new SharedComponents(
-                config, settings, ports, store, new NodeMonitor(store), authorizer, firstToken, reports, meters);
+                config, settings, ports, store, upgrade, oldRings.map(it -> it.mover(settings)).orElse(MoverPlugin.NONE), new NodeMonitor(store), authorizer, firstToken, reports, meters);
     }
 
     /**
@@ -147,8 +153,13 @@ public final class ServerProcess {
      */
     private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls, CompletableFuture<?> signalled) {
         long began = loop.nanos();
-        components.firstToken().start();
-        processRole.start();
+        components.upgrade().start();
+        components.upgrade().when(role == Role.SERVER ? UpgradeStage.CONVERTED : UpgradeStage.COPYING).thenRun(() -> {
+            if (!stopping) {
+                components.firstToken().start();
+                processRole.start();
+            }
+        });
         return Async.repeatWhile(
                         () -> !isReady() && !signalled.isDone() && loop.nanos() - began < LONGEST_START.toNanos(),
                         () -> Async.sleep(loop, START_POLL))
@@ -165,7 +176,7 @@ public final class ServerProcess {
     }
 
     private boolean isReady() {
-        return !stopping && components.firstToken().isChecked() && processRole.isReady();
+        return !stopping && components.upgrade().hasReached(UpgradeStage.CONVERTED) && components.firstToken().isChecked() && processRole.isReady();
     }
 
     /** The lease goes last, as the last requests need it. If storage is away it lapses by itself. */

@@ -1,5 +1,7 @@
 package dev.decant.server;
 
+import dev.decant.operations.role.MoverPlugin;
+
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
@@ -15,6 +17,8 @@ record SharedComponents(
         Settings settings,
         Ports ports,
         StoreClient store,
+        UpgradeWatch upgrade,
+        MoverPlugin moverPlugin,
         NodeMonitor nodes,
         Authorizer authorizer,
         FirstToken firstToken,

@@ -1,3 +1,13 @@
+package dev.decant.server;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.operations.role.MoverPlugin;
+import dev.decant.wire.process.NettyLoop;
+import dev.decant.protocol.port.Ports;
+import java.util.ServiceLoader;
+import dev.decant.mover.config.Settings;
+import dev.decant.store.catalog.StoreClient;
+
 /** What a server or a mover loads if its configuration still names rings of Cassandra. */
 public interface UpgradePlugin {
     /** One process's use of those rings. */

@@ -1,3 +1,14 @@
+package dev.decant.server;
+
+import dev.decant.protocol.row.Coded;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import java.util.Optional;
+import dev.decant.protocol.support.RecordCodec;
+
 /** How far {@code decant upgrade} has come. A cluster that it has never touched counts as {@link #DONE}. The greatest code wins. */
 public enum UpgradeStage implements Coded {
     /** The cluster is founded, and its catalog may be half there. Nothing may be served from it. */

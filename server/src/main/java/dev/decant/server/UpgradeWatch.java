@@ -1,3 +1,20 @@
+package dev.decant.server;
+
+import dev.decant.protocol.support.Async;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import dev.decant.protocol.port.MetadataStore;
+import org.jspecify.annotations.Nullable;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import static java.util.Objects.requireNonNull;
+
 /**
  * The {@link UpgradeStage}, as one server or mover knows it. A process that does not know the old rings never gets past an
  * unfinished upgrade, as it would take a table that is still on them for an empty one.

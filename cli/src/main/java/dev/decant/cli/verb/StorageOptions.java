@@ -85,6 +85,10 @@ final class StorageOptions {
     }
 
     FoundingPlan plan() {
+        return planBeside(file);
+    }
+
+    static FoundingPlan planBeside(Path file) {
         Path beside = file.resolveSibling(FoundingPlan.FILE);
         if (!Files.exists(beside)) {
             throw ExitCode.USAGE.because(

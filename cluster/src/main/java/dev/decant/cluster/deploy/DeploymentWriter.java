@@ -45,6 +45,7 @@ final class DeploymentWriter {
     private final boolean admitsFirstToken;
     private final Path out;
     private final Path revocation;
+    private final Optional<EarlierRender> earlier;
     /** The nodes of each ring that was ever rendered here: one that the topology has dropped may still hold tables. */
     private final Map<String, List<String>> everyRing;
 
@@ -60,7 +61,18 @@ final class DeploymentWriter {
         this.everyRing = requireSameRings();
         Path secrets = this.out.resolve("secrets");
         this.revocation = secrets.resolve("token-revoked");
-        boolean wasRevoked = Files.exists(revocation) || isFirstTokenTakenOut(this.out);
+        this.earlier = file.upgradeFrom() == null ? Optional.empty() : Optional.of(new EarlierRender(Path.of(file.upgradeFrom())));
+        boolean wasRevoked = isFirstTokenTakenOut(this.out);
+        if (earlier.isPresent()) {
+            earlier.get().requireFit(topology);
+            // Clients go on trusting the servers, and the first token stays what it was.
+            Path earlierSecrets = earlier.get().folder().resolve("secrets");
+            if (Files.isDirectory(earlierSecrets)) {
+                wasRevoked |= !Files.exists(this.out.resolve("cluster.json")) && isFirstTokenTakenOut(earlier.get().folder());
+                ClusterFolder.copyOnce(earlierSecrets, secrets);
+            }
+        }
+        wasRevoked |= Files.exists(revocation);
         this.admitsFirstToken = requireNonNullElse(file.firstToken(), !wasRevoked);
         boolean isRevoked = wasRevoked || !admitsFirstToken;
         // A revoked token is replaced, so that no later mistake in the topology can bring that very one back.
@@ -76,7 +88,7 @@ final class DeploymentWriter {
         if (Files.exists(listed) && ClusterFile.read(listed).predatesTheStore()) {
             throw new ClusterException(
                     out
-                            + " was rendered for Cassandra. Follow docs/upgrading.md; or, if it never ran, render into a new folder");
+                            + " was rendered for Cassandra. Render into a new folder, with upgradeFrom for decant upgrade: see docs/upgrading.md");
         }
     }
 
@@ -203,7 +215,7 @@ final class DeploymentWriter {
     private void writeService(ServiceProcess service) throws IOException {
         LaunchOptions launch = launch(service.name(), List.of(Path.of(paths.release(), "lib", "*")));
         ProcessFiles files = new ServiceFiles(topology, credentials, service, admitsFirstToken)
-                .render(file.sizeOf(service), launch, MAIN);
+                .render(file.sizeOf(service), launch, MAIN, earlier.map(it -> it.ringsOf(service, launch.folder())));
         place(files, service.address(), service.name(), service.kind().toString(), service.port());
     }
 

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstToken whether processes admit the first operator's token; null for as they were last rendered
  * @param sizes by the name of a ring, or {@code server} or {@code mover}
  * @param cluster the id that {@code decant init} printed, or null before that
+ * @param upgradeFrom during an upgrade, the folder that the earlier release rendered
  * @param retired those of the sites that are given up
  */
 record TopologyFile(
@@ -53,6 +54,7 @@ record TopologyFile(
         Map<String, JvmSize> sizes,
         Map<String, Site> sites,
         List<String> retired,
+        @Nullable String upgradeFrom,
         @Nullable String cluster) {
 
     private static final String NAME = "[a-z][a-z0-9-]{0,23}";
@@ -163,7 +165,7 @@ record TopologyFile(
         Map<String, Placement> used = new LinkedHashMap<>(placements);
         used.values().removeIf(it -> it.ring().equals(BUILDERS));
         return new TopologyFile(
-                name, lease, plaintext, firstToken, paths, used, catalogRing, sizes, sites, retired, cluster);
+                name, lease, plaintext, firstToken, paths, used, catalogRing, sizes, sites, retired, upgradeFrom, cluster);
     }
 
     boolean listsBuilders() {

@@ -39,7 +39,7 @@ import org.bouncycastle.util.IPAddress;
 /** A deployment's own certificate authority. It gives each process a key, and a certificate that names its address. */
 public final class CertificateAuthority {
     /** The certificates of the accepted generations: all that a client needs. */
-    static final String TRUSTED = "ca.pem";
+    public static final String TRUSTED = "ca.pem";
     /** A process's key, then its certificate. */
     static final String IDENTITY = "identity.pem";
 

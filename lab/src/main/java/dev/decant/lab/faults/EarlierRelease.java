@@ -11,16 +11,8 @@ import java.util.List;
 
 /** A release that a running cluster must be able to upgrade from, built from the history of the present checkout. */
 record EarlierRelease(String commit) {
-    private static final String UNPACK_AND_RUN = """
-            set -euo pipefail
-            if [ ! -d "$1" ]; then
-              mkdir -p "$1.partial"
-              git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1.partial"
-              mv "$1.partial" "$1"
-            fi
-            unset DECANT_BUILT
-            exec "$1/decant" "${@:2}"
-            """;
+    private static final String BUILD_AND_RUN =
+            "set -e; folder=$(\"$(git rev-parse --show-toplevel)/lab/earlier-release\" \"$0\"); exec \"$folder/decant\" \"$@\"";
 
     boolean isInHistory() {
         try {
@@ -32,18 +24,13 @@ record EarlierRelease(String commit) {
     }
 
     /** With that release's own command, so the schema, the files and the disks are all as it makes them. */
-    LocalCluster up(Path builds, Path dir, ClusterShape shape) {
-        Path log = builds.resolve("release-" + commit + ".log");
-        List<String> command = new ArrayList<>(List.of(
-                "bash",
-                "-c",
-                UNPACK_AND_RUN,
-                commit,
-                builds.resolve("release-" + commit).toString()));
+    LocalCluster up(Path logs, Path dir, ClusterShape shape) {
+        Path log = logs.resolve("release-" + commit + ".log");
+        List<String> command = new ArrayList<>(List.of("bash", "-c", BUILD_AND_RUN, commit));
         command.addAll(List.of("cluster", "up", "--dir", dir.toString()));
         command.addAll(shape.toArguments());
         try {
-            Files.createDirectories(builds);
+            Files.createDirectories(logs);
             if (!succeeds(new ProcessBuilder(command).redirectOutput(log.toFile()))) {
                 throw new ClusterException("commit " + commit + " did not build, or did not start: see " + log);
             }

@@ -93,11 +93,6 @@ public final class FaultCluster implements AutoCloseable {
         }
     }
 
-    /** Each process runs this release from its next start. */
-    public void installThisRelease() {
-        cluster.installThisRelease(shape);
-    }
-
     /** Restarts the node on a small file system of its own, which can be filled without harm to the machine. */
     public DataFolderFaults smallDisk(ClusterProcess node) {
         DataFolderFaults disk = new DataFolderFaults(node);

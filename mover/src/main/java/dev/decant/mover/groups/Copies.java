@@ -1,5 +1,7 @@
 package dev.decant.mover.groups;
 
+import dev.decant.store.catalog.StoreClient;
+
 import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.mover.pacing.Pacer;
@@ -37,6 +39,11 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     /** How the label of a pass begins that fills a shard which every site has lost. */
     static final String AFTER_LOSS = "lost-";
+
+    /** For a storage that no order opens, as its rows come from outside the store. */
+    public static CompletableFuture<Void> openEmpty(StoreClient store, String table, int incarnation, Storage storage) {
+        return open(new Replicas(store), new StorageOwners(store.metadata()), new Owner(table, incarnation), storage);
+    }
 
     CompletableFuture<Void> open(Owner owner, Storage storage) {
         return open(replicas, owners, owner, storage);

@@ -44,7 +44,7 @@ public final class RivalCreations {
     }
 
     private void open(Owner owner, Storage storage, int tries) {
-        Copies.open(replicas, new StorageOwners(ports), owner, storage)
+        Copies.open(replicas, new StorageOwners(ports.metadata()), owner, storage)
                 .whenComplete((opened, failure) -> ports.loop()
                         .after(settings.limits().lately(), () -> {
                             if (failure != null && tries > 1) {

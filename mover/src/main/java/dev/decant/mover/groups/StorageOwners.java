@@ -1,5 +1,7 @@
 package dev.decant.mover.groups;
 
+import dev.decant.protocol.port.MetadataStore;
+
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -15,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * Whose copy each storage is, and which tables have been purged for good. A replica may return with a copy long after its table's
  * facts were pruned, and nothing is deleted just because the catalog does not know it. So these records stay.
  */
-public record StorageOwners(Ports ports) {
+public record StorageOwners(MetadataStore metadata) {
     private static final String KEY = "-";
 
     record Owner(String table, int incarnation) {
@@ -33,7 +35,7 @@ public record StorageOwners(Ports ports) {
     }
 
     CompletableFuture<Optional<Owner>> of(String storage) {
-        return MetadataReads.line(ports, ownerOf(storage), KEY)
+        return read(ownerOf(storage))
                 .thenApply(row ->
                         row.map(it -> RecordCodec.read(it.value(), in -> new Owner(in.text(), in.integer()))));
     }
@@ -43,11 +45,15 @@ public record StorageOwners(Ports ports) {
     }
 
     CompletableFuture<Boolean> hasEnded(Owner owner) {
-        return MetadataReads.line(ports, endOf(owner), KEY).thenApply(Optional::isPresent);
+        return read(endOf(owner)).thenApply(Optional::isPresent);
+    }
+
+    private CompletableFuture<Optional<MetadataRow>> read(MetadataPartition partition) {
+        return MetadataReads.line((from, limit) -> metadata.read(partition, from, limit), KEY);
     }
 
     private CompletableFuture<Void> write(MetadataPartition partition, byte[] value) {
-        return ports.metadata().write(partition, List.of(new MetadataRow(KEY, 1, value)));
+        return metadata.write(partition, List.of(new MetadataRow(KEY, 1, value)));
     }
 
     private static MetadataPartition ownerOf(String storage) {

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  */
 public final class MoverMembership {
 
+    public static final MetadataPartition PARTITION = MetadataPartition.ofSite("movers");
+
     private final Limits limits;
     private final String run;
     private final HeartbeatTable runs;
@@ -33,7 +35,7 @@ public final class MoverMembership {
     public MoverMembership(Ports ports, Limits limits, String run) {
         this.limits = limits;
         this.run = run;
-        this.runs = new HeartbeatTable(ports, limits, MetadataPartition.ofSite("movers"));
+        this.runs = new HeartbeatTable(ports, limits, PARTITION);
         this.heartbeats = new PeriodicTask(ports, limits::heartbeat, this::beat);
     }
 

@@ -1,3 +1,16 @@
+package dev.decant.operations.role;
+
+import dev.decant.protocol.support.Async;
+import dev.decant.mover.copy.ChunkCopier;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import dev.decant.mover.membership.MoverMembership;
+import java.util.Optional;
+import dev.decant.mover.copy.PassRunner;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.move.StepWork;
+
 /** How an upgrade has a mover bring in rows from outside the store. */
 public interface MoverPlugin {
     MoverPlugin NONE = new MoverPlugin() {};

@@ -19,17 +19,17 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Several storages that act as one. Any of them may be the only one that another server of the site uses. */
-final class LiveSet {
+public final class LiveSet {
     private final Ports ports;
     private final List<Storage> storages;
 
-    LiveSet(Ports ports, List<Storage> storages) {
+    public LiveSet(Ports ports, List<Storage> storages) {
         this.ports = ports;
         this.storages = storages;
     }
 
     /** For a write to go above. The clocks are the primary's. */
-    CompletableFuture<LatestVersion> latest(Key key) {
+    public CompletableFuture<LatestVersion> latest(Key key) {
         if (storages.size() == 1) {
             return ports.rows().latest(storages.get(0), key);
         }
@@ -48,7 +48,7 @@ final class LiveSet {
                 .thenApply(found -> found.stream().flatMap(Optional::stream).reduce(Row::merge));
     }
 
-    CompletableFuture<Optional<Row>> read(Key key) {
+    public CompletableFuture<Optional<Row>> read(Key key) {
         if (storages.size() == 1) {
             return newest(key).thenApply(found -> found.map(row -> CorruptRow.check(storages.get(0), row)));
         }
@@ -62,7 +62,7 @@ final class LiveSet {
     }
 
     /** The storages share one order, so their pages merge up to where the shortest ends. */
-    CompletableFuture<RowPage> scan(HashRange range, int limit) {
+    public CompletableFuture<RowPage> scan(HashRange range, int limit) {
         return Async.map(asked(), storage -> ports.rows().scan(storage, range, limit))
                 .thenCompose(pages -> {
                     long end = pages.stream().mapToLong(RowPage::end).min().orElseThrow();

@@ -18,7 +18,19 @@ public final class Routes {
     private final Route unknown =
             new Route(HttpMethod.GET, "/unknown", Role.READER, this::refuseUnknown).checkingPrefixItself();
 
+    /** Throws for a call with a token that must not be answered just now. */
+    public interface Gate {
+        void admit(boolean isOperatorAction);
+    }
+
+    private final Gate gate;
+
     public Routes(List<RouteGroup> groups) {
+        this(groups, isOperatorAction -> {});
+    }
+
+    public Routes(List<RouteGroup> groups, Gate gate) {
+        this.gate = gate;
         groups.forEach(group -> group.addTo(this));
     }
 
@@ -62,6 +74,12 @@ public final class Routes {
             }
         }
         return unknown;
+    }
+
+    void admit(Route route) {
+        if (route.role() != null) {
+            gate.admit(route.isOperatorAction());
+        }
     }
 
     boolean isKnown(Route route) {

@@ -1,3 +1,8 @@
+package dev.decant.upgrade.cql;
+
+import java.util.Locale;
+import dev.decant.protocol.row.PlacementName;
+
 /** The keyspaces' names. A site is a datacenter of the same name. */
 final class Keyspaces {
     static final String PREFIX = "decant_";

@@ -1,3 +1,15 @@
+package dev.decant.upgrade.cql;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.List;
+import dev.decant.protocol.port.MetadataRow;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import static java.util.Objects.requireNonNull;
+
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
 
@@ -49,6 +61,10 @@ public final class OldCatalog implements AutoCloseable {
         sites.forEach(site -> of(site).shut());
         shared().shut();
         ring.requireAgreement(sites);
+    }
+
+    public boolean isShut() {
+        return shared().comment().equals(UPGRADED);
     }
 
     @Override

@@ -1,3 +1,15 @@
+package dev.decant.upgrade.cql;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.wire.process.NettyLoop;
+import static java.util.Objects.requireNonNull;
+
 /**
  * The rings, as a server or a mover uses them. It is confined to the process's loop. It connects to the rings of its
  * configuration and to no others, so nothing that is stored or sent can draw their credentials elsewhere.

@@ -1,5 +1,7 @@
 package dev.decant.upgrade.cql;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+
 import static java.util.Objects.requireNonNull;
 
 import java.net.InetSocketAddress;

@@ -1,5 +1,7 @@
 package dev.decant.upgrade.cql;
 
+import io.netty.channel.EventLoopGroup;
+
 import static java.util.stream.Collectors.toMap;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;

@@ -1,3 +1,14 @@
+package dev.decant.upgrade.cql;
+
+import dev.decant.server.json.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import dev.decant.mover.config.Placement;
+import dev.decant.protocol.row.PlacementName;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
+
 /**
  * The field {@code storage} of a server's or a mover's configuration, as the earlier release had it.
  *

@@ -1,3 +1,15 @@
+package dev.decant.upgrade.plugin;
+
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.List;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.RecordCodec;
+
 /**
  * What one mover says of its copying, for the command to show. Nothing is decided by it.
  *

@@ -1,3 +1,18 @@
+package dev.decant.upgrade.plugin;
+
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import dev.decant.server.access.FirstToken;
+import java.util.List;
+import java.util.Map;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.server.access.Tokens;
+import dev.decant.server.UpgradeStage;
+import dev.decant.server.UpgradeWatch;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * The catalog, in which each read of tokens first fetches what the old catalog has of them. Until it is shut out, a server of the
  * earlier release can make or revoke a token, and that must take effect here as soon as anywhere.
@@ -50,5 +65,10 @@ record FollowedTokens(MetadataStore own, OldReads old, UpgradeWatch watch) imple
     @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return own.settle(partition, from, limit);
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
+        return own.gather(partition, from, limit);
     }
 }

@@ -1,3 +1,25 @@
+package dev.decant.upgrade.plugin;
+
+import dev.decant.protocol.support.Async;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.HashMap;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.port.LatestVersion;
+import java.util.List;
+import dev.decant.protocol.documents.LiveSet;
+import java.util.Map;
+import java.util.Optional;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.port.RowStore;
+import dev.decant.protocol.row.Storage;
+import java.util.function.Supplier;
+
 /**
  * Until a storage is copied, its rows on the ring and those in the store act as one {@link LiveSet}, with the ring as the primary.
  * Such a server can work beside one of the earlier release, which uses only the ring, and later beside one that has heard of

@@ -1,3 +1,17 @@
+package dev.decant.upgrade.plugin;
+
+import java.util.concurrent.CompletableFuture;
+import dev.decant.upgrade.cql.CqlRowStore;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.port.LatestVersion;
+import java.util.List;
+import java.util.Optional;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.port.RowStore;
+import dev.decant.protocol.row.Storage;
+
 /** The rings behind the port for rows. They keep no claims and tell no clocks, so versions are chosen as the earlier release did. */
 record OldRows(CqlRowStore rings) implements RowStore {
     @Override

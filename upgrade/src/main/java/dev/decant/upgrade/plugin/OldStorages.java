@@ -1,3 +1,16 @@
+package dev.decant.upgrade.plugin;
+
+import java.util.concurrent.CompletableFuture;
+import dev.decant.protocol.catalog.CopyTotals;
+import java.util.List;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import java.util.Optional;
+import dev.decant.protocol.support.RecordCodec;
+import dev.decant.protocol.row.Storage;
+
 /**
  * The storages that have rows on Cassandra. Each keeps its id, and has been given groups and opened empty. Every site has a
  * storage's entry before it has any fact that names the storage, so one without an entry has never been on a ring.

@@ -1,3 +1,30 @@
+package dev.decant.upgrade.plugin;
+
+import java.util.ArrayList;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.transfer.Barriers;
+import dev.decant.mover.pacing.Chunk;
+import dev.decant.mover.copy.ChunkCopier;
+import java.util.concurrent.CompletableFuture;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.upgrade.cql.CqlRowStore;
+import java.util.HashMap;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.row.Storage;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * Copies a storage from its ring, a chunk at a time. Each chunk is read at every replica of every site, so a write that only one of
  * them has is copied too. It is written in this site, and counts once every other site has it.

@@ -1,3 +1,32 @@
+package dev.decant.upgrade.plugin;
+
+import dev.decant.protocol.support.Async;
+import java.util.function.BooleanSupplier;
+import dev.decant.mover.copy.ChunkCopier;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.operations.role.MoverPlugin;
+import java.util.Optional;
+import dev.decant.mover.copy.PassRunner;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.move.RangePass;
+import java.util.Set;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.move.StepWork;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.server.UpgradeStage;
+import dev.decant.server.UpgradeWatch;
+
 /** A mover's share of the copying. The sites divide the storages, and then a site's movers. Whoever finds all copied ends the upgrade. */
 final class StorageCopies implements MoverPlugin {
     private static final int AT_ONCE = 16;

@@ -1,3 +1,32 @@
+package dev.decant.upgrade.steps;
+
+import java.util.ArrayList;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.operations.role.ClusterFounder;
+import java.util.stream.Collectors;
+import dev.decant.mover.groups.Copies;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.server.FoundingPlan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.upgrade.cql.OldCatalog;
+import dev.decant.upgrade.plugin.OldStorages;
+import java.util.Optional;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.PlacementRegistry;
+import dev.decant.upgrade.cql.RingsConfig;
+import java.util.Set;
+import dev.decant.protocol.row.Storage;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import java.util.function.UnaryOperator;
+
 /** Copies the old catalog into the new one. Rows keep their stamps, so a second copy adds only what has changed. */
 final class CatalogCopy {
     /** All else is about Cassandra's repairs, or about processes and work under way, and is made anew. */

@@ -1,3 +1,15 @@
+package dev.decant.upgrade.steps;
+
+import dev.decant.protocol.catalog.Fact;
+import java.util.List;
+import java.util.Optional;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.catalog.TableIncarnation;
+import java.util.function.UnaryOperator;
+
 /**
  * A table's facts as the new catalog has them: the same, but that each storage names its groups.
  *

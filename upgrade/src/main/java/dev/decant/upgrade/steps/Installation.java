@@ -1,3 +1,9 @@
+package dev.decant.upgrade.steps;
+
+import dev.decant.server.Config;
+import dev.decant.server.FoundingPlan;
+import java.util.List;
+
 /**
  * A cluster's hosts. The upgrade asks for each thing again and again until it sees that it is done. On real hosts the methods do
  * nothing, and an operator follows the command's words.

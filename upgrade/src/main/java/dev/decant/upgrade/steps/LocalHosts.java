@@ -1,3 +1,13 @@
+package dev.decant.upgrade.steps;
+
+import dev.decant.cluster.ClusterProcess;
+import dev.decant.server.Config;
+import dev.decant.server.FoundingPlan;
+import java.util.List;
+import dev.decant.cluster.LocalUpgrade;
+import java.util.Optional;
+import java.nio.file.Path;
+
 /** A local cluster, whose processes the upgrade starts and stops itself. */
 public record LocalHosts(LocalUpgrade cluster, Config config) implements Installation {
     public static LocalHosts of(Path dir, Optional<String> site) {

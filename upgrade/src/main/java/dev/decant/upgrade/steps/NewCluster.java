@@ -1,3 +1,34 @@
+package dev.decant.upgrade.steps;
+
+import dev.decant.protocol.support.Async;
+import dev.decant.store.transfer.Barriers;
+import dev.decant.mover.catalog.CatalogIndexes;
+import java.time.Clock;
+import dev.decant.operations.role.ClusterFounder;
+import java.util.concurrent.CompletableFuture;
+import dev.decant.server.Config;
+import java.time.Duration;
+import dev.decant.server.FoundingPlan;
+import dev.decant.store.format.Group;
+import java.util.HashMap;
+import java.util.HexFormat;
+import dev.decant.mover.config.Limits;
+import java.util.List;
+import java.util.Map;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.wire.process.NettyLoop;
+import dev.decant.store.format.NodeRef;
+import java.util.Optional;
+import dev.decant.protocol.lease.ServerRegistry;
+import dev.decant.store.catalog.StoreClient;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import dev.decant.server.UpgradeStage;
+
 /** The store that takes over, as the command reaches it from one site. */
 final class NewCluster implements AutoCloseable {
     private final Config config;

@@ -1,3 +1,26 @@
+package dev.decant.upgrade.steps;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import java.util.Comparator;
+import dev.decant.server.Config;
+import java.time.Duration;
+import dev.decant.protocol.catalog.Fact;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.upgrade.cql.OldCatalog;
+import java.util.Optional;
+import dev.decant.protocol.support.RecordCodec;
+import dev.decant.upgrade.cql.RingsConfig;
+import java.security.SecureRandom;
+import dev.decant.protocol.sites.SiteFact;
+import dev.decant.protocol.sites.SiteFacts;
+import java.util.TreeMap;
+import dev.decant.protocol.port.Unavailable;
+
 /** The earlier release, as its catalog shows it. */
 final class OldCluster implements AutoCloseable {
     private static final String ROSTER = "roster";

@@ -1,3 +1,16 @@
+package dev.decant.upgrade.steps;
+
+import dev.decant.protocol.catalog.Fact;
+import java.util.List;
+import java.util.Map;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
+import java.util.function.Predicate;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import java.util.TreeMap;
+
 /**
  * The orders that may yet change which storages of a table are live. The new movers take over all others: a retention, an
  * expiry, a purge, and any order that no old mover has touched.

@@ -1,3 +1,14 @@
+package dev.decant.upgrade.steps;
+
+import java.util.Collection;
+import dev.decant.server.FoundingPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.decant.mover.config.Placement;
+import dev.decant.protocol.row.PlacementName;
+import java.util.TreeMap;
+
 /** Where the storages of each old placement go. It depends only on the founding plan, so every run gives the same. */
 record PlacementMap(FoundingPlan plan) {
     /**

@@ -1,3 +1,9 @@
+package dev.decant.upgrade.steps;
+
+import dev.decant.server.Config;
+import dev.decant.server.FoundingPlan;
+import java.util.List;
+
 /** An installation whose processes only its operator starts and stops. */
 public record RealHosts(Config config, FoundingPlan plan) implements Installation {
     @Override

@@ -1,3 +1,24 @@
+package dev.decant.upgrade.steps;
+
+import java.util.Collections;
+import dev.decant.server.Config;
+import dev.decant.upgrade.plugin.CopyReport;
+import java.time.Duration;
+import dev.decant.protocol.catalog.Fact;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
+import dev.decant.protocol.port.MetadataStore;
+import org.jspecify.annotations.Nullable;
+import dev.decant.upgrade.plugin.OldStorages;
+import java.util.Optional;
+import dev.decant.upgrade.cql.RingTool;
+import dev.decant.upgrade.cql.RingsConfig;
+import dev.decant.protocol.sites.SiteFacts;
+import java.util.function.Supplier;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.server.UpgradeStage;
+
 /**
  * Takes a cluster from Cassandra to the store: docs/upgrading.md says how. All that it has done is in the two catalogs, so it may be
  * killed at any moment and run again. What cannot be mended by waiting throws {@link IllegalStateException}.
@@ -112,6 +133,9 @@ public final class Upgrade implements AutoCloseable {
     private void convert() {
         step = 2;
         List<String> sites = fresh.sites();
+        if (old().catalog().isShut()) {
+            throw new IllegalStateException("these rings were upgraded onto other nodes, which have all later writes: start those");
+        }
         awaitQuiet(sites);
         // First the block and then the look, so that no order gets further than what is seen.
         old().blockHandshakes(sites);

@@ -1,3 +1,7 @@
+package dev.decant.upgrade.steps;
+
+import java.util.List;
+
 /** A step cannot go on yet. The message is the whole line for the operator, who may have to act. */
 final class Waiting extends RuntimeException {
     private static final long serialVersionUID = 1;

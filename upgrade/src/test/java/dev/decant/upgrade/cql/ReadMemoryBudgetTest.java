@@ -41,16 +41,6 @@ class ReadMemoryBudgetTest {
     }
 
     @Test
-    void rowsOfKnownSizeArePacedWhateverTheirStorageLatelyHad() {
-        room.record(SMALL, 100);
-        read(SMALL, 600, 1 << 20);
-        assertThat(sent).hasSize(8);
-
-        answer(0, 100);
-        assertThat(sent).hasSize(9);
-    }
-
-    @Test
     void theFirstAnswerFromAnUnknownStorageFreesTheRest() {
         read(SMALL, 600);
         assertThat(sent).hasSize(16);
@@ -110,12 +100,8 @@ class ReadMemoryBudgetTest {
     }
 
     private List<CompletableFuture<Optional<Row>>> read(Storage storage, int times) {
-        return read(storage, times, 0);
-    }
-
-    private List<CompletableFuture<Optional<Row>>> read(Storage storage, int times, int bytes) {
         return IntStream.range(0, times)
-                .mapToObj(n -> room.admit(storage, bytes, () -> {
+                .mapToObj(n -> room.admit(storage, () -> {
                     sent.add(new CompletableFuture<>());
                     return sent.get(sent.size() - 1);
                 }))

@@ -1,0 +1,87 @@
+package dev.decant.cli.verb;
+
+import dev.decant.server.Config;
+import java.time.Duration;
+import dev.decant.cli.terminal.ExitCode;
+import dev.decant.upgrade.steps.Installation;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.upgrade.steps.LocalHosts;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.decant.upgrade.steps.RealHosts;
+import dev.decant.cli.terminal.Terminal;
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.upgrade.steps.Upgrade;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "upgrade",
+        description = {
+            "Take a running cluster from Cassandra to this release's own store. See docs/upgrading.md.",
+            "It says what to do next, and waits for that. It can be stopped at any time, and run again."
+        },
+        footer = "%nExamples:%n  decant upgrade --config /etc/decant/us-east-mover-1/config.json%n  decant upgrade --dir run")
+public final class UpgradeVerb implements Runnable {
+    static final class Target {
+        @Option(
+                names = "--config",
+                paramLabel = "FILE",
+                description = "The new configuration of a site's first mover or server.")
+        private @Nullable Path config;
+
+        @Option(
+                names = "--dir",
+                paramLabel = "DIR",
+                description = "A local cluster's folder. Its processes are restarted for you.")
+        private @Nullable Path dir;
+    }
+
+    @Spec
+    private CommandSpec command;
+
+    @ArgGroup(multiplicity = "1")
+    private Target target;
+
+    @Option(names = "--site", paramLabel = "SITE", description = "With --dir: work from this site (default: the first).")
+    private @Nullable String site;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "Stop waiting after this long, with exit code 4.")
+    private @Nullable Duration timeout;
+
+    @Option(names = "--go-back", description = "Give the upgrade up, and return to the earlier release.")
+    private boolean goesBack;
+
+    @Override
+    public void run() {
+        Terminal terminal = new Terminal(command.commandLine(), false);
+        if (site != null && target.dir == null) {
+            throw ExitCode.USAGE.because("--site goes with --dir: a configuration names its own site");
+        }
+        if (target.dir != null && !LocalCluster.attach(target.dir).file().predatesTheStore()) {
+            if (goesBack) {
+                throw ExitCode.REFUSED.because("the cluster in " + target.dir + " has no earlier release to go back to");
+            }
+            terminal.print("The cluster in " + target.dir + " is on this release's store.");
+            return;
+        }
+        try (Upgrade upgrade = new Upgrade(installation(), terminal::progress)) {
+            Optional<Duration> patience = Optional.ofNullable(timeout);
+            terminal.print((goesBack ? upgrade.goBack(patience) : upgrade.run(patience))
+                    .orElseThrow(() -> ExitCode.STILL_RUNNING.because("the upgrade still waits for that; run this again to go on")));
+        } catch (IllegalArgumentException e) {
+            throw ExitCode.USAGE.because(e.getMessage());
+        }
+    }
+
+    private Installation installation() {
+        return target.config != null
+                ? new RealHosts(Config.read(target.config), StorageOptions.planBeside(target.config))
+                : LocalHosts.of(requireNonNull(target.dir), Optional.ofNullable(site));
+    }
+}
