@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 record ChildProcess(ClusterFolder folder, String name, long pid) {
     private static final int LAST_WORDS = 15;
     private static final int COMMAND_LINE_BYTES = 16 * 1024;
+    private static final long KERNEL_THREAD = 0x200000;
     private static final int LOOKS_DURING_EXEC = 500;
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(10);
 
@@ -63,7 +64,9 @@ record ChildProcess(ClusterFolder folder, String name, long pid) {
         }
         try (Stream<Path> threads = Files.list(proc("task"))) {
             String status = Files.readString(proc("stat"));
-            return status.charAt(status.lastIndexOf(')') + 2) == 'Z' && threads.count() <= 1;
+            String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
+            // A thread of the kernel has no command line either, and may have been given the pid.
+            return (fields[0].equals("Z") && threads.count() <= 1) || (Long.parseLong(fields[6]) & KERNEL_THREAD) != 0;
         } catch (IOException | UncheckedIOException gone) {
             return true;
         }

@@ -1,5 +1,8 @@
 package dev.decant.upgrade.steps;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import java.util.Collections;
 import dev.decant.server.Config;
 import dev.decant.upgrade.plugin.CopyReport;
@@ -32,6 +35,7 @@ public final class Upgrade implements AutoCloseable {
     /** A node of Cassandra acknowledges no write that it took longer ago than this. */
     private static final Duration WRITES_IN_FLIGHT = Duration.ofSeconds(10);
 
+    private static final String RESTART = "Restart every server on this release, one at a time. After the last there is no way back";
     private static final String STEP = "Step %d of 6: %s";
 
     /** Hears what it is doing or waiting for. A new {@code phase} is news, and a new line alone is only progress. */
@@ -46,6 +50,7 @@ public final class Upgrade implements AutoCloseable {
     private final Duration silence;
     private final NewCluster fresh;
     private @Nullable OldCluster old;
+    private final Set<String> said = new HashSet<>();
     private int step = 1;
     private List<String> leftOut = List.of();
 
@@ -102,9 +107,9 @@ public final class Upgrade implements AutoCloseable {
             try {
                 return Optional.of(attempt.get());
             } catch (Waiting waiting) {
-                say(String.valueOf(waiting.getMessage()));
+                say(String.valueOf(waiting.getMessage()), true);
             } catch (Unavailable away) {
-                say("Waiting: " + away.getMessage());
+                say("Waiting: " + away.getMessage(), true);
             }
             if (timeout.filter(it -> System.nanoTime() - began > it.toNanos()).isPresent()) {
                 return Optional.empty();
@@ -166,9 +171,9 @@ public final class Upgrade implements AutoCloseable {
     private void awaitServers() {
         step = 3;
         List<String> sites = fresh.sites();
-        say("Restart every server on this release, one at a time. After the last there is no way back");
+        say(RESTART);
         hosts.restartServers(true);
-        Waiting.whileAny(old().servers(sites), "Restart every server on this release, one at a time. After the last there is no way back. Still old");
+        Waiting.whileAny(old().servers(sites), RESTART + ". Still old");
         fresh.reach(UpgradeStage.SHUTTING_OUT);
     }
 
@@ -257,8 +262,15 @@ public final class Upgrade implements AutoCloseable {
     }
 
     private void say(String what) {
-        String line = step == 0 ? what : STEP.formatted(step, what);
-        listener.show(step + what.split("[:.]", -1)[0], line);
+        say(what, false);
+    }
+
+    private void say(String what, boolean isWait) {
+        String phase = step + what.split("[:.]", -1)[0];
+        // A step that is tried again has nothing new to say, unless it gets further.
+        if (said.add(phase) || isWait) {
+            listener.show(phase, step == 0 ? what : STEP.formatted(step, what));
+        }
     }
 
     private static void sleep(Duration time) {
