@@ -1,7 +1,5 @@
 package dev.decant.cli;
 
-import dev.decant.cli.verb.UpgradeVerb;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.cli.file.LocalPath;
@@ -26,6 +24,7 @@ import dev.decant.cli.verb.SiteVerbs;
 import dev.decant.cli.verb.StatusVerb;
 import dev.decant.cli.verb.TableVerbs;
 import dev.decant.cli.verb.TokenVerbs;
+import dev.decant.cli.verb.UpgradeVerb;
 import dev.decant.cluster.ClusterCommand;
 import dev.decant.cluster.deploy.DeployCommand;
 import dev.decant.lab.demo.DemoCommand;

@@ -40,8 +40,9 @@ class ArchitectureTest {
             storage      | storage server wire budget os store protocol
             sim          | sim operations mover store protocol
             cluster      | cluster storage client server wire os mover store protocol
+            upgrade      | upgrade cluster server wire operations mover store protocol
             lab          | lab cluster storage sim client server wire os operations mover store protocol
-            cli.verb     | cli.verb cli.file cli.terminal client storage server wire mover store protocol
+            cli.verb     | cli.verb cli.file cli.terminal upgrade cluster client storage server wire mover store protocol
             cli.file     | cli.file cli.terminal client
             cli.terminal | cli.terminal client
             """)
@@ -65,6 +66,7 @@ class ArchitectureTest {
             store      | format port call quorum replica catalog transfer host
             mover      | config capacity catalog membership pacing copy groups agreement schedule
             operations | plan tables batch role
+            upgrade    | cql plugin steps
             server     | json port access monitoring http api
             """)
     void insideAModuleAPackageUsesOnlyThoseBeforeIt(String module, String lowestFirst) {

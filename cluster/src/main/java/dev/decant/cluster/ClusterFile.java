@@ -145,11 +145,13 @@ public record ClusterFile(
     }
 
     ClusterFile withProcesses(List<ClusterProcess> members) {
-        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, members);
+        return new ClusterFile(
+                token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, members);
     }
 
     ClusterFile upgraded() {
-        return new ClusterFile(token, ca, placements, sites, delay, lease, catalogRing, rings, "own", cluster, linkPid, processes);
+        return new ClusterFile(
+                token, ca, placements, sites, delay, lease, catalogRing, rings, "own", cluster, linkPid, processes);
     }
 
     ClusterFile withLinkPid(long pid) {

@@ -1,11 +1,10 @@
 package dev.decant.cluster;
 
-import java.nio.file.StandardCopyOption;
-
 import dev.decant.cluster.layout.ProcessFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

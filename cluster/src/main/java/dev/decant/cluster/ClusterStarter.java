@@ -1,8 +1,5 @@
 package dev.decant.cluster;
 
-import java.util.function.Function;
-import java.util.Optional;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cluster.faults.WanProxy;
@@ -10,8 +7,10 @@ import dev.decant.cluster.layout.Ring;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -64,7 +63,10 @@ final class ClusterStarter {
     /** Starts it if it is dead, or if it must relay for all of these nodes and does not. */
     void ensureLink(List<ClusterProcess> nodes, boolean forAll) {
         ClusterProcess last = nodes.get(nodes.size() - 1);
-        ChildProcess link = new ChildProcess(folder, LocalClusterFiles.LINK, ClusterFile.read(folder.clusterFile()).linkPid());
+        ChildProcess link = new ChildProcess(
+                folder,
+                LocalClusterFiles.LINK,
+                ClusterFile.read(folder.clusterFile()).linkPid());
         if (!link.isRunning() || (forAll && !ReadinessProbe.listens(last.address(), WanProxy.PORT))) {
             kill(link);
             launchLink(last);
@@ -77,8 +79,9 @@ final class ClusterStarter {
                 .filter(it -> it.info().commandLine().orElse("").contains("@" + folder.root()))
                 .map(ProcessHandle::pid)
                 .toList();
-        Function<String, Optional<Long>> pidOf =
-                name -> pids.stream().filter(pid -> new ChildProcess(folder, name, pid).isRunning()).findFirst();
+        Function<String, Optional<Long>> pidOf = name -> pids.stream()
+                .filter(pid -> new ChildProcess(folder, name, pid).isRunning())
+                .findFirst();
         ClusterFile.update(
                 folder.clusterFile(),
                 file -> file.withLinkPid(pidOf.apply(LocalClusterFiles.LINK).orElse(file.linkPid()))

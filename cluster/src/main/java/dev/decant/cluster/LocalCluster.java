@@ -18,7 +18,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +67,11 @@ public final class LocalCluster implements AutoCloseable {
     private static LocalClusterFiles writeFiles(ClusterFolder folder, ClusterShape shape) {
         try {
             makeRoom(folder);
-            LocalClusterFiles clusterFiles =
-                    new LocalClusterFiles(folder, shape, new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom())).topology(), folder.jars());
+            LocalClusterFiles clusterFiles = new LocalClusterFiles(
+                    folder,
+                    shape,
+                    new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom())).topology(),
+                    folder.jars());
             clusterFiles.write();
             return clusterFiles;
         } catch (IOException e) {
@@ -79,7 +81,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A cluster that is down gives way to the new one; one that still runs does not. */
     private static void makeRoom(ClusterFolder folder) throws IOException {
-        if (Files.exists(folder.clusterFile()) && ClusterFile.read(folder.clusterFile()).predatesTheStore()) {
+        if (Files.exists(folder.clusterFile())
+                && ClusterFile.read(folder.clusterFile()).predatesTheStore()) {
             throw earlierRelease(folder.root());
         }
         if (Files.exists(folder.clusterFile())
@@ -94,7 +97,8 @@ public final class LocalCluster implements AutoCloseable {
 
     static ClusterException earlierRelease(Path dir) {
         return new ClusterException(
-                "the cluster in %s is on Cassandra: `decant upgrade --dir %s` starts it and brings its tables over".formatted(dir, dir));
+                "the cluster in %s is on Cassandra: `decant upgrade --dir %s` starts it and brings its tables over"
+                        .formatted(dir, dir));
     }
 
     public static LocalCluster attach(Path dir) {

@@ -1,15 +1,9 @@
 package dev.decant.cluster;
 
-import dev.decant.server.Config;
-import dev.decant.cluster.faults.FaultInjectedService;
-import dev.decant.server.FoundingPlan;
-import dev.decant.server.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Optional;
-
 import dev.decant.cluster.faults.FaultHooks;
 import dev.decant.cluster.faults.FaultInjectedNode;
-import dev.decant.cluster.faults.LoopbackAddresses;
+import dev.decant.cluster.faults.FaultInjectedService;
 import dev.decant.cluster.faults.WanProxy;
 import dev.decant.cluster.layout.CredentialRotation;
 import dev.decant.cluster.layout.Credentials;
@@ -22,11 +16,15 @@ import dev.decant.cluster.layout.StoreFiles;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.server.Config;
+import dev.decant.server.FoundingPlan;
 import dev.decant.server.StoreAdmin;
+import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The files of a local cluster. It starts nothing. */
 final class LocalClusterFiles {
@@ -39,8 +37,7 @@ final class LocalClusterFiles {
     private final Path jarFolder;
     private Credentials credentials;
 
-    LocalClusterFiles(ClusterFolder folder, ClusterShape shape, Topology topology, Path jarFolder)
-            throws IOException {
+    LocalClusterFiles(ClusterFolder folder, ClusterShape shape, Topology topology, Path jarFolder) throws IOException {
         this.jarFolder = jarFolder;
         this.folder = folder;
         this.shape = shape;
@@ -83,7 +80,8 @@ final class LocalClusterFiles {
 
     List<ClusterProcess> nodes() {
         return topology.rings().stream()
-                .flatMap(ring -> ring.nodes().stream().map(it -> ClusterProcess.storage(ring, it, folder.data(it.name()))))
+                .flatMap(ring ->
+                        ring.nodes().stream().map(it -> ClusterProcess.storage(ring, it, folder.data(it.name()))))
                 .toList();
     }
 
@@ -95,9 +93,12 @@ final class LocalClusterFiles {
     Config configOfCommand(String site, JsonNode oldRings) throws IOException {
         ServiceProcess command = new ServiceProcess(ServiceProcess.Kind.MOVER, "upgrade", site, "localhost", 0);
         Path certificates = folder.secrets().resolve(command.name());
-        new StoreFiles(topology, credentials).certify(command, new ProcessFiles()).writeTo(certificates);
+        new StoreFiles(topology, credentials)
+                .certify(command, new ProcessFiles())
+                .writeTo(certificates);
         return Json.read(
-                Json.write(new ServiceFiles(topology, credentials, command).config(certificates, Optional.of(oldRings))),
+                Json.write(
+                        new ServiceFiles(topology, credentials, command).config(certificates, Optional.of(oldRings))),
                 Config.class);
     }
 

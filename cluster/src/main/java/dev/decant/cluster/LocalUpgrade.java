@@ -1,24 +1,23 @@
 package dev.decant.cluster;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.decant.server.Config;
-import java.nio.file.Files;
-import dev.decant.server.FoundingPlan;
-import java.util.HashSet;
-import java.io.IOException;
-import dev.decant.server.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.cluster.ClusterProcess.Role;
+import dev.decant.cluster.layout.ServiceFiles;
+import dev.decant.cluster.layout.WholeFile;
+import dev.decant.server.Config;
+import dev.decant.server.FoundingPlan;
+import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.decant.cluster.layout.ServiceFiles;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.decant.cluster.layout.WholeFile;
-
-import dev.decant.cluster.ClusterProcess.Role;
 
 /**
  * What an operator does on real hosts during {@code decant upgrade}, for a local cluster. Each method does only what is still to
@@ -54,14 +53,17 @@ public final class LocalUpgrade {
         return edit(sites, files -> {
             files.writeNodes();
             List<ClusterProcess> unlisted = files.nodes().stream()
-                    .filter(node -> cluster.processes().stream().noneMatch(it -> it.name().equals(node.name())))
+                    .filter(node -> cluster.processes().stream()
+                            .noneMatch(it -> it.name().equals(node.name())))
                     .toList();
-            List<ClusterProcess> all = Stream.concat(cluster.processes(Role.STORAGE).stream(), unlisted.stream()).toList();
+            List<ClusterProcess> all = Stream.concat(cluster.processes(Role.STORAGE).stream(), unlisted.stream())
+                    .toList();
             files.writeLink(all.stream().map(ClusterProcess::address).toList());
             starter.ensureLink(all, true);
             ClusterFile.update(
                     folder.clusterFile(),
-                    file -> file.withProcesses(Stream.concat(file.processes().stream(), unlisted.stream()).toList()));
+                    file -> file.withProcesses(Stream.concat(file.processes().stream(), unlisted.stream())
+                            .toList()));
             newNodes().forEach(this::startIfDead);
             return files.plan();
         });
@@ -79,7 +81,9 @@ public final class LocalUpgrade {
         due.sort(Comparator.comparing(it -> cluster.isRunning(it.name())));
         while (!due.isEmpty()) {
             Set<String> taken = new HashSet<>();
-            List<ClusterProcess> turn = due.stream().filter(it -> role == Role.MOVER || taken.add(it.site())).toList();
+            List<ClusterProcess> turn = due.stream()
+                    .filter(it -> role == Role.MOVER || taken.add(it.site()))
+                    .toList();
             services(role).stream().filter(it -> !due.contains(it)).forEach(it -> cluster.awaitReady(it.name()));
             turn.forEach(it -> install(it, onThisRelease));
             turn.parallelStream().forEach(starter::stop);
@@ -101,9 +105,12 @@ public final class LocalUpgrade {
             files.writeServices();
             return files;
         });
-        ClusterFile.update(folder.clusterFile(), file -> without(file, old).foundedAs(id).upgraded());
+        ClusterFile.update(
+                folder.clusterFile(), file -> without(file, old).foundedAs(id).upgraded());
         cluster.processes().forEach(it -> ClusterFolder.delete(folder.configBeforeUpgrade(it.name())));
-        return old.stream().map(ClusterProcess::name).collect(Collectors.joining(",", folder.data("{").toString(), "}"));
+        return old.stream()
+                .map(ClusterProcess::name)
+                .collect(Collectors.joining(",", folder.data("{").toString(), "}"));
     }
 
     /** The new ones, with their data. */
@@ -132,7 +139,8 @@ public final class LocalUpgrade {
             } else if (Files.exists(before)) {
                 try (Stream<Path> kept = Files.list(before)) {
                     for (Path file : kept.toList()) {
-                        WholeFile.write(folder.config(member.name()).resolve(file.getFileName()), Files.readString(file));
+                        WholeFile.write(
+                                folder.config(member.name()).resolve(file.getFileName()), Files.readString(file));
                     }
                 }
             }
@@ -164,7 +172,9 @@ public final class LocalUpgrade {
 
     private List<ClusterProcess> services(Role role) {
         List<String> sites = sites();
-        return cluster.processes(role).stream().filter(it -> sites.contains(it.site())).toList();
+        return cluster.processes(role).stream()
+                .filter(it -> sites.contains(it.site()))
+                .toList();
     }
 
     private void startIfDead(ClusterProcess member) {
@@ -184,8 +194,10 @@ public final class LocalUpgrade {
             // Machines that only built files have no successor.
             rings.remove("builder");
             UpgradeLayout layout = new UpgradeLayout(cluster.file(), rings);
-            String arguments = Files.readString(folder.arguments(cluster.processes(Role.STORAGE).get(0).name()));
-            return edit.on(new LocalClusterFiles(folder, layout.shape(arguments), layout.topology(sites), folder.upgradedJars()));
+            String arguments = Files.readString(
+                    folder.arguments(cluster.processes(Role.STORAGE).get(0).name()));
+            return edit.on(new LocalClusterFiles(
+                    folder, layout.shape(arguments), layout.topology(sites), folder.upgradedJars()));
         } catch (IOException e) {
             throw new ClusterException("cannot change the cluster's files", e);
         }

@@ -1,19 +1,18 @@
 package dev.decant.cluster;
 
+import dev.decant.cluster.faults.LoopbackAddresses;
+import dev.decant.cluster.layout.Ring;
+import dev.decant.cluster.layout.ServiceProcess;
+import dev.decant.cluster.layout.Topology;
+import dev.decant.mover.config.Durations;
 import java.util.ArrayList;
 import java.util.Collection;
-import dev.decant.mover.config.Durations;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
-import dev.decant.cluster.faults.LoopbackAddresses;
 import java.util.Map;
 import java.util.Optional;
-import dev.decant.cluster.layout.Ring;
-import dev.decant.cluster.layout.ServiceProcess;
 import java.util.Set;
-import dev.decant.cluster.layout.Topology;
-
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,7 +26,8 @@ record UpgradeLayout(ClusterFile file, Collection<String> ringNames) {
 
     /** @param sites those that are not retired */
     Topology topology(List<String> sites) {
-        List<ClusterProcess> old = file.processes().stream().filter(it -> !isNewNode(it)).toList();
+        List<ClusterProcess> old =
+                file.processes().stream().filter(it -> !isNewNode(it)).toList();
         LoopbackAddresses addresses = LoopbackAddresses.around(old.get(0).address());
         Map<String, Integer> taken = new HashMap<>();
         old.forEach(it -> taken.merge(it.site(), 1, Integer::sum));
@@ -35,13 +35,21 @@ record UpgradeLayout(ClusterFile file, Collection<String> ringNames) {
         for (String ring : ringNames) {
             List<Ring.Node> nodes = new ArrayList<>();
             for (String site : sites) {
-                long before = old.stream().filter(it -> ring.equals(it.ring()) && it.site().equals(site)).count();
+                long before = old.stream()
+                        .filter(it -> ring.equals(it.ring()) && it.site().equals(site))
+                        .count();
                 for (int n = 1; n <= (before == 0 ? NODES_FOR_AN_UNLISTED_RING : before); n++) {
                     int index = taken.merge(site, 1, Integer::sum) - 1;
                     if (index >= LoopbackAddresses.MAX_PER_SITE) {
-                        throw new ClusterException("site %s has no address left for new nodes: back the tables up, and restore them in a new cluster".formatted(site));
+                        throw new ClusterException(
+                                "site %s has no address left for new nodes: back the tables up, and restore them in a new cluster"
+                                        .formatted(site));
                     }
-                    nodes.add(new Ring.Node(site + "-" + ring + "-" + (before + n), site, addresses.of(file.siteNumber(site), index), "rack1"));
+                    nodes.add(new Ring.Node(
+                            site + "-" + ring + "-" + (before + n),
+                            site,
+                            addresses.of(file.siteNumber(site), index),
+                            "rack1"));
                 }
             }
             rings.add(new Ring(ring, nodes));
@@ -71,7 +79,9 @@ record UpgradeLayout(ClusterFile file, Collection<String> ringNames) {
     ClusterShape shape(String oldNodesArguments) {
         String site = file.sites().get(0);
         Map<ClusterProcess.Role, Integer> counts = new EnumMap<>(ClusterProcess.Role.class);
-        file.processes().stream().filter(it -> it.site().equals(site)).forEach(it -> counts.merge(it.role(), 1, Integer::sum));
+        file.processes().stream()
+                .filter(it -> it.site().equals(site))
+                .forEach(it -> counts.merge(it.role(), 1, Integer::sum));
         Matcher heap = Pattern.compile("-Xmx(\\d+)m").matcher(oldNodesArguments);
         return new ClusterShape()
                 .sites(file.sites().size())

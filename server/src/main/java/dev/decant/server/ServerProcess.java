@@ -1,10 +1,9 @@
 package dev.decant.server;
 
-import dev.decant.operations.role.MoverPlugin;
-
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.MoverPlugin;
 import dev.decant.operations.role.StorePorts;
 import dev.decant.os.StopSignal;
 import dev.decant.protocol.port.EventListener;
@@ -144,7 +143,17 @@ public final class ServerProcess {
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
         return new SharedComponents(
-                config, settings, ports, store, upgrade, oldRings.map(it -> it.mover(settings)).orElse(MoverPlugin.NONE), new NodeMonitor(store), authorizer, firstToken, reports, meters);
+                config,
+                settings,
+                ports,
+                store,
+                upgrade,
+                oldRings.map(it -> it.mover(settings)).orElse(MoverPlugin.NONE),
+                new NodeMonitor(store),
+                authorizer,
+                firstToken,
+                reports,
+                meters);
     }
 
     /**
@@ -154,12 +163,15 @@ public final class ServerProcess {
     private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls, CompletableFuture<?> signalled) {
         long began = loop.nanos();
         components.upgrade().start();
-        components.upgrade().when(role == Role.SERVER ? UpgradeStage.CONVERTED : UpgradeStage.COPYING).thenRun(() -> {
-            if (!stopping) {
-                components.firstToken().start();
-                processRole.start();
-            }
-        });
+        components
+                .upgrade()
+                .when(role == Role.SERVER ? UpgradeStage.CONVERTED : UpgradeStage.COPYING)
+                .thenRun(() -> {
+                    if (!stopping) {
+                        components.firstToken().start();
+                        processRole.start();
+                    }
+                });
         return Async.repeatWhile(
                         () -> !isReady() && !signalled.isDone() && loop.nanos() - began < LONGEST_START.toNanos(),
                         () -> Async.sleep(loop, START_POLL))
@@ -176,7 +188,10 @@ public final class ServerProcess {
     }
 
     private boolean isReady() {
-        return !stopping && components.upgrade().hasReached(UpgradeStage.CONVERTED) && components.firstToken().isChecked() && processRole.isReady();
+        return !stopping
+                && components.upgrade().hasReached(UpgradeStage.CONVERTED)
+                && components.firstToken().isChecked()
+                && processRole.isReady();
     }
 
     /** The lease goes last, as the last requests need it. If storage is away it lapses by itself. */

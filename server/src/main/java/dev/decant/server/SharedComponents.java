@@ -1,8 +1,7 @@
 package dev.decant.server;
 
-import dev.decant.operations.role.MoverPlugin;
-
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.MoverPlugin;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
 import dev.decant.server.http.Authorizer;

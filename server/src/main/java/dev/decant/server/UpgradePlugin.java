@@ -1,12 +1,12 @@
 package dev.decant.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.decant.operations.role.MoverPlugin;
-import dev.decant.wire.process.NettyLoop;
-import dev.decant.protocol.port.Ports;
-import java.util.ServiceLoader;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.MoverPlugin;
+import dev.decant.protocol.port.Ports;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.wire.process.NettyLoop;
+import java.util.ServiceLoader;
 
 /** What a server or a mover loads if its configuration still names rings of Cassandra. */
 public interface UpgradePlugin {
@@ -27,6 +27,7 @@ public interface UpgradePlugin {
     static UpgradePlugin load() {
         return ServiceLoader.load(UpgradePlugin.class)
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("\"storage\" needs decant-upgrade's jar on the class path"));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("\"storage\" needs decant-upgrade's jar on the class path"));
     }
 }

@@ -1,13 +1,13 @@
 package dev.decant.server;
 
-import dev.decant.protocol.row.Coded;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
-import java.util.Optional;
+import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** How far {@code decant upgrade} has come. A cluster that it has never touched counts as {@link #DONE}. The greatest code wins. */
 public enum UpgradeStage implements Coded {

@@ -1,19 +1,20 @@
 package dev.decant.server;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
-import java.util.concurrent.CompletableFuture;
+import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.decant.protocol.port.MetadataStore;
-import org.jspecify.annotations.Nullable;
-import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.port.Unavailable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The {@link UpgradeStage}, as one server or mover knows it. A process that does not know the old rings never gets past an
@@ -73,7 +74,9 @@ public final class UpgradeWatch {
         if (found == UpgradeStage.DONE) {
             polling.stop();
         }
-        List.copyOf(awaited.keySet()).stream().filter(this::hasReached).forEach(it -> requireNonNull(awaited.remove(it)).complete(null));
+        List.copyOf(awaited.keySet()).stream()
+                .filter(this::hasReached)
+                .forEach(it -> requireNonNull(awaited.remove(it)).complete(null));
     }
 
     private String obstacle() {

@@ -1,19 +1,19 @@
 package dev.decant.cli.verb;
 
-import dev.decant.server.Config;
-import java.time.Duration;
-import dev.decant.cli.terminal.ExitCode;
-import dev.decant.upgrade.steps.Installation;
-import dev.decant.cluster.LocalCluster;
-import dev.decant.upgrade.steps.LocalHosts;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import dev.decant.upgrade.steps.RealHosts;
-import dev.decant.cli.terminal.Terminal;
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.terminal.Terminal;
+import dev.decant.cluster.LocalCluster;
+import dev.decant.server.Config;
+import dev.decant.upgrade.steps.Installation;
+import dev.decant.upgrade.steps.LocalHosts;
+import dev.decant.upgrade.steps.RealHosts;
 import dev.decant.upgrade.steps.Upgrade;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,7 +26,8 @@ import picocli.CommandLine.Spec;
             "Take a running cluster from Cassandra to this release's own store. See docs/upgrading.md.",
             "It says what to do next, and waits for that. It can be stopped at any time, and run again."
         },
-        footer = "%nExamples:%n  decant upgrade --config /etc/decant/us-east-mover-1/config.json%n  decant upgrade --dir run")
+        footer =
+                "%nExamples:%n  decant upgrade --config /etc/decant/us-east-mover-1/config.json%n  decant upgrade --dir run")
 public final class UpgradeVerb implements Runnable {
     static final class Target {
         @Option(
@@ -48,10 +49,16 @@ public final class UpgradeVerb implements Runnable {
     @ArgGroup(multiplicity = "1")
     private Target target;
 
-    @Option(names = "--site", paramLabel = "SITE", description = "With --dir: work from this site (default: the first).")
+    @Option(
+            names = "--site",
+            paramLabel = "SITE",
+            description = "With --dir: work from this site (default: the first).")
     private @Nullable String site;
 
-    @Option(names = "--timeout", paramLabel = "DURATION", description = "Stop waiting after this long, with exit code 4.")
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "Stop waiting after this long, with exit code 4.")
     private @Nullable Duration timeout;
 
     @Option(names = "--go-back", description = "Give the upgrade up, and return to the earlier release.")
@@ -65,7 +72,8 @@ public final class UpgradeVerb implements Runnable {
         }
         if (target.dir != null && !LocalCluster.attach(target.dir).file().predatesTheStore()) {
             if (goesBack) {
-                throw ExitCode.REFUSED.because("the cluster in " + target.dir + " has no earlier release to go back to");
+                throw ExitCode.REFUSED.because(
+                        "the cluster in " + target.dir + " has no earlier release to go back to");
             }
             terminal.print("The cluster in " + target.dir + " is on this release's store.");
             return;
@@ -73,7 +81,8 @@ public final class UpgradeVerb implements Runnable {
         try (Upgrade upgrade = new Upgrade(installation(), terminal::progress)) {
             Optional<Duration> patience = Optional.ofNullable(timeout);
             terminal.print((goesBack ? upgrade.goBack(patience) : upgrade.run(patience))
-                    .orElseThrow(() -> ExitCode.STILL_RUNNING.because("the upgrade still waits for that; run this again to go on")));
+                    .orElseThrow(() -> ExitCode.STILL_RUNNING.because(
+                            "the upgrade still waits for that; run this again to go on")));
         } catch (IllegalArgumentException e) {
             throw ExitCode.USAGE.because(e.getMessage());
         }

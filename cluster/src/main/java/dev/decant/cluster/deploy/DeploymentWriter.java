@@ -61,14 +61,17 @@ final class DeploymentWriter {
         this.everyRing = requireSameRings();
         Path secrets = this.out.resolve("secrets");
         this.revocation = secrets.resolve("token-revoked");
-        this.earlier = file.upgradeFrom() == null ? Optional.empty() : Optional.of(new EarlierRender(Path.of(file.upgradeFrom())));
+        this.earlier = file.upgradeFrom() == null
+                ? Optional.empty()
+                : Optional.of(new EarlierRender(Path.of(file.upgradeFrom())));
         boolean wasRevoked = isFirstTokenTakenOut(this.out);
         if (earlier.isPresent()) {
             earlier.get().requireFit(topology);
             // Clients go on trusting the servers, and the first token stays what it was.
             Path earlierSecrets = earlier.get().folder().resolve("secrets");
             if (Files.isDirectory(earlierSecrets)) {
-                wasRevoked |= !Files.exists(this.out.resolve("cluster.json")) && isFirstTokenTakenOut(earlier.get().folder());
+                wasRevoked |= !Files.exists(this.out.resolve("cluster.json"))
+                        && isFirstTokenTakenOut(earlier.get().folder());
                 ClusterFolder.copyOnce(earlierSecrets, secrets);
             }
         }

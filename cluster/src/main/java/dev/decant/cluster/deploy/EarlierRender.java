@@ -1,22 +1,22 @@
 package dev.decant.cluster.deploy;
 
-import java.util.ArrayList;
-import dev.decant.cluster.layout.CertificateAuthority;
-import dev.decant.cluster.ClusterException;
-import java.util.Comparator;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.io.IOException;
-import dev.decant.server.json.Json;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
+import dev.decant.cluster.ClusterException;
+import dev.decant.cluster.layout.CertificateAuthority;
 import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.cluster.layout.ServiceProcess;
+import dev.decant.cluster.layout.Topology;
+import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import dev.decant.cluster.layout.Topology;
 
 /** The folder that a release before 0.3.0 rendered, or any other that holds its servers' and movers' {@code config.json}. */
 final class EarlierRender {
@@ -47,13 +47,17 @@ final class EarlierRender {
         topology.services().forEach(this::configFor);
         Set<String> oldHosts = new HashSet<>();
         configs.forEach(config -> config.findValues("contactPoints")
-                .forEach(points -> points.forEach(point -> oldHosts.add(point.asText().replaceFirst(":\\d+$", "")))));
+                .forEach(points ->
+                        points.forEach(point -> oldHosts.add(point.asText().replaceFirst(":\\d+$", "")))));
         topology.rings().stream()
                 .flatMap(ring -> ring.nodes().stream())
-                .filter(node -> oldHosts.contains(node.address()) && !topology.retired().contains(node.site()))
+                .filter(node ->
+                        oldHosts.contains(node.address()) && !topology.retired().contains(node.site()))
                 .findFirst()
                 .ifPresent(node -> {
-                    throw new ClusterException(node.address() + " is a node of Cassandra, which runs on during the upgrade: give the rings new addresses");
+                    throw new ClusterException(
+                            node.address()
+                                    + " is a node of Cassandra, which runs on during the upgrade: give the rings new addresses");
                 });
     }
 
@@ -65,7 +69,10 @@ final class EarlierRender {
         String rendered = "/" + config.path("name").asText() + "/" + CertificateAuthority.TRUSTED;
         for (JsonNode tls : storage.findValues("tls")) {
             if (tls.path("trustedCertificates").asText().endsWith(rendered)) {
-                ((ObjectNode) tls).put("trustedCertificates", itsFolder.resolve(CertificateAuthority.TRUSTED).toString());
+                ((ObjectNode) tls)
+                        .put(
+                                "trustedCertificates",
+                                itsFolder.resolve(CertificateAuthority.TRUSTED).toString());
             }
         }
         return storage;
@@ -75,6 +82,7 @@ final class EarlierRender {
         return configs.stream()
                 .filter(it -> it.path("site").asText().equals(service.site()))
                 .min(Comparator.comparing(it -> !it.path("name").asText().equals(service.name())))
-                .orElseThrow(() -> new ClusterException("%s has no %s of site %s with \"storage\"".formatted(folder, ServiceFiles.CONFIG, service.site())));
+                .orElseThrow(() -> new ClusterException("%s has no %s of site %s with \"storage\""
+                        .formatted(folder, ServiceFiles.CONFIG, service.site())));
     }
 }

@@ -165,7 +165,18 @@ record TopologyFile(
         Map<String, Placement> used = new LinkedHashMap<>(placements);
         used.values().removeIf(it -> it.ring().equals(BUILDERS));
         return new TopologyFile(
-                name, lease, plaintext, firstToken, paths, used, catalogRing, sizes, sites, retired, upgradeFrom, cluster);
+                name,
+                lease,
+                plaintext,
+                firstToken,
+                paths,
+                used,
+                catalogRing,
+                sizes,
+                sites,
+                retired,
+                upgradeFrom,
+                cluster);
     }
 
     boolean listsBuilders() {

@@ -1,7 +1,6 @@
 package dev.decant.cluster.layout;
 
 import com.fasterxml.jackson.databind.JsonNode;
-
 import dev.decant.server.FoundingPlan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,7 +23,8 @@ public record ServiceFiles(
      * @param main takes {@code server|mover --config FILE}
      * @param oldRings during an upgrade, the field {@code storage} of the earlier release
      */
-    public ProcessFiles render(JvmSize jvm, LaunchOptions launch, String main, Optional<JsonNode> oldRings) throws IOException {
+    public ProcessFiles render(JvmSize jvm, LaunchOptions launch, String main, Optional<JsonNode> oldRings)
+            throws IOException {
         ProcessFiles files = new ProcessFiles();
 
         StoreFiles store = new StoreFiles(topology, credentials);

@@ -1,7 +1,5 @@
 package dev.decant.mover.groups;
 
-import dev.decant.store.catalog.StoreClient;
-
 import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.mover.pacing.Pacer;
@@ -17,6 +15,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
+import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;

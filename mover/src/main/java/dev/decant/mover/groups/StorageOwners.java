@@ -1,11 +1,9 @@
 package dev.decant.mover.groups;
 
-import dev.decant.protocol.port.MetadataStore;
-
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
-import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;

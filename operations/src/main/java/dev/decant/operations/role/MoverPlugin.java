@@ -1,15 +1,15 @@
 package dev.decant.operations.role;
 
-import dev.decant.protocol.support.Async;
 import dev.decant.mover.copy.ChunkCopier;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import dev.decant.mover.membership.MoverMembership;
-import java.util.Optional;
 import dev.decant.mover.copy.PassRunner;
-import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.move.StepWork;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** How an upgrade has a mover bring in rows from outside the store. */
 public interface MoverPlugin {

@@ -8,7 +8,6 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -75,11 +74,7 @@ final class CqlPageReader {
     }
 
     private static CompletableFuture<List<Row>> select(
-            KeyspaceClient keyspace,
-            Storage storage,
-            HashRange range,
-            int perShard,
-            ConsistencyLevel level) {
+            KeyspaceClient keyspace, Storage storage, HashRange range, int perShard, ConsistencyLevel level) {
         List<Integer> shards = IntStream.rangeClosed(storage.shardOf(range.from()), storage.shardOf(range.to() - 1))
                 .boxed()
                 .toList();

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** The documents on the rings, in one {@code rows} table a placement. Its calls are those of the port for rows. */
 public final class CqlRowStore {
@@ -33,11 +32,7 @@ public final class CqlRowStore {
     private static final String SELECT =
             "SELECT " + COLUMNS + " FROM %s.rows WHERE storage = ? AND shard = ? AND hash = ? AND key = ?";
 
-    private record Table(
-            KeyspaceClient keyspace,
-            ReadMemoryBudget room,
-            WriteCoalescer writes,
-            CqlPageReader scans) {}
+    private record Table(KeyspaceClient keyspace, ReadMemoryBudget room, WriteCoalescer writes, CqlPageReader scans) {}
 
     private final ProtocolLoop loop;
     private final Map<String, RingSession> rings;

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** One keyspace's statements. Each keyspace has its own bounds, so that facts never queue behind documents. */
 final class KeyspaceClient {

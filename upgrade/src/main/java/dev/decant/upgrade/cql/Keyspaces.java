@@ -1,7 +1,7 @@
 package dev.decant.upgrade.cql;
 
-import java.util.Locale;
 import dev.decant.protocol.row.PlacementName;
+import java.util.Locale;
 
 /** The keyspaces' names. A site is a datacenter of the same name. */
 final class Keyspaces {

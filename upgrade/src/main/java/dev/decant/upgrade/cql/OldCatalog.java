@@ -1,17 +1,17 @@
 package dev.decant.upgrade.cql;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import com.datastax.oss.driver.api.core.ConsistencyLevel;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.List;
-import dev.decant.protocol.port.MetadataRow;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import static java.util.Objects.requireNonNull;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.data.ByteUtils;
+import dev.decant.protocol.port.MetadataRow;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The catalog on Cassandra, for the command that upgrades: one {@code lines} table for all sites, and one for each. A <em>shelf</em>
@@ -49,7 +49,8 @@ public final class OldCatalog implements AutoCloseable {
     public void requireFormat() {
         String comment = shared().comment();
         if (!comment.equals(FORMAT) && !comment.equals(UPGRADED)) {
-            throw new IllegalStateException("the catalog is marked \"%s\", and the upgrade reads only \"%s\"".formatted(comment, FORMAT));
+            throw new IllegalStateException(
+                    "the catalog is marked \"%s\", and the upgrade reads only \"%s\"".formatted(comment, FORMAT));
         }
     }
 
@@ -74,7 +75,9 @@ public final class OldCatalog implements AutoCloseable {
 
     static MetadataRow rowOf(Row found) {
         return new MetadataRow(
-                requireNonNull(found.getString(0)), found.getLong(1), ByteUtils.getArray(requireNonNull(found.getByteBuffer(2))));
+                requireNonNull(found.getString(0)),
+                found.getLong(1),
+                ByteUtils.getArray(requireNonNull(found.getByteBuffer(2))));
     }
 
     /** One {@code lines} table. */
@@ -87,7 +90,8 @@ public final class OldCatalog implements AutoCloseable {
 
         public List<String> shelves() {
             List<String> shelves = new ArrayList<>();
-            ring.forEach(atEveryReplica("SELECT DISTINCT shelf FROM %s.lines"), found -> shelves.add(found.getString(0)));
+            ring.forEach(
+                    atEveryReplica("SELECT DISTINCT shelf FROM %s.lines"), found -> shelves.add(found.getString(0)));
             return shelves;
         }
 
@@ -95,10 +99,11 @@ public final class OldCatalog implements AutoCloseable {
         public void forEach(String shelf, Consumer<Line> visitor) {
             ring.forEach(
                     atEveryReplica(
-                            "SELECT " + keyColumn() + ", writetime(value), value, sheet, ttl(value) FROM %s.lines WHERE shelf = ?",
+                            "SELECT " + keyColumn()
+                                    + ", writetime(value), value, sheet, ttl(value) FROM %s.lines WHERE shelf = ?",
                             shelf),
-                    found -> visitor.accept(
-                            new Line(requireNonNull(found.getString(3)), rowOf(found), Duration.ofSeconds(found.getInt(4)))));
+                    found -> visitor.accept(new Line(
+                            requireNonNull(found.getString(3)), rowOf(found), Duration.ofSeconds(found.getInt(4)))));
         }
 
         /** Of a partition that has its shelf to itself. */
@@ -130,7 +135,10 @@ public final class OldCatalog implements AutoCloseable {
         }
 
         private String comment() {
-            return ring.schema("SELECT comment FROM system_schema.tables WHERE keyspace_name = ? AND table_name = 'lines'", keyspace)
+            return ring
+                    .schema(
+                            "SELECT comment FROM system_schema.tables WHERE keyspace_name = ? AND table_name = 'lines'",
+                            keyspace)
                     .stream()
                     .map(found -> String.valueOf(found.getString(0)))
                     .findFirst()

@@ -1,14 +1,15 @@
 package dev.decant.upgrade.cql;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.wire.process.NettyLoop;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The rings, as a server or a mover uses them. It is confined to the process's loop. It connects to the rings of its

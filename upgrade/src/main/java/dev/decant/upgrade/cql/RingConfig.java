@@ -1,12 +1,8 @@
 package dev.decant.upgrade.cql;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-
-import static java.util.Objects.requireNonNull;
-
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

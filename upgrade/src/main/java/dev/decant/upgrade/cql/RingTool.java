@@ -1,24 +1,24 @@
 package dev.decant.upgrade.cql;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.DriverException;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
-import java.util.TreeMap;
-import java.util.UUID;
-import dev.decant.protocol.port.Unavailable;
 import static java.util.Objects.requireNonNull;
 
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.UnauthorizedException;
+import dev.decant.protocol.port.Unavailable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One ring, for a command that may block. What the ring fails to do is {@link Unavailable}. */
 public final class RingTool implements AutoCloseable {
@@ -40,7 +40,8 @@ public final class RingTool implements AutoCloseable {
     public void leaveOut(List<String> retired, List<String> remaining) {
         for (Row keyspace : schema("SELECT keyspace_name, replication FROM system_schema.keyspaces")) {
             String keyspaceName = String.valueOf(keyspace.getString(0));
-            Map<String, String> replication = new TreeMap<>(requireNonNull(keyspace.getMap(1, String.class, String.class)));
+            Map<String, String> replication =
+                    new TreeMap<>(requireNonNull(keyspace.getMap(1, String.class, String.class)));
             // A marker of a fence names only retired sites.
             if (keyspaceName.startsWith(Keyspaces.PREFIX)
                     && remaining.stream().anyMatch(replication::containsKey)
@@ -64,7 +65,9 @@ public final class RingTool implements AutoCloseable {
             session.execute(statement.setTimeout(PATIENCE)).forEach(visitor);
         } catch (UnauthorizedException e) {
             throw new IllegalStateException(
-                    "ring %s does not let this user run \"%s\": grant that, or run it yourself".formatted(name, statement.getQuery()), e);
+                    "ring %s does not let this user run \"%s\": grant that, or run it yourself"
+                            .formatted(name, statement.getQuery()),
+                    e);
         } catch (DriverException e) {
             schemaNode = null;
             throw new Unavailable("every node of ring %s to answer (%s)".formatted(name, DriverSettings.reason(e)), e);
@@ -85,7 +88,8 @@ public final class RingTool implements AutoCloseable {
     void requireAgreement(List<String> sites) {
         UUID version = schema("SELECT schema_version FROM system.local").get(0).getUuid(0);
         List<String> behind = schema("SELECT peer, schema_version, data_center FROM system.peers_v2").stream()
-                .filter(peer -> !Objects.equals(version, peer.getUuid(1)) && sites.contains(String.valueOf(peer.getString(2))))
+                .filter(peer ->
+                        !Objects.equals(version, peer.getUuid(1)) && sites.contains(String.valueOf(peer.getString(2))))
                 .map(peer -> requireNonNull(peer.getInetAddress(0)).getHostAddress())
                 .toList();
         if (!behind.isEmpty()) {
@@ -96,7 +100,9 @@ public final class RingTool implements AutoCloseable {
     private @Nullable Node schemaNode() {
         if (schemaNode == null) {
             try {
-                schemaNode = session.execute("SELECT key FROM system.local").getExecutionInfo().getCoordinator();
+                schemaNode = session.execute("SELECT key FROM system.local")
+                        .getExecutionInfo()
+                        .getCoordinator();
             } catch (DriverException e) {
                 throw new Unavailable("a node of ring %s to answer (%s)".formatted(name, DriverSettings.reason(e)), e);
             }

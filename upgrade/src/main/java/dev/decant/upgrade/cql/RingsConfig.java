@@ -1,13 +1,14 @@
 package dev.decant.upgrade.cql;
 
-import dev.decant.server.json.Json;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.row.PlacementName;
+import dev.decant.server.json.Json;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The field {@code storage} of a server's or a mover's configuration, as the earlier release had it.
@@ -27,7 +28,8 @@ public record RingsConfig(
                 .filter(name -> rings.get(name) == null)
                 .findFirst()
                 .ifPresent(name -> {
-                    throw new IllegalArgumentException("no ring is named \"" + name + "\"; there are " + rings.keySet());
+                    throw new IllegalArgumentException(
+                            "no ring is named \"" + name + "\"; there are " + rings.keySet());
                 });
     }
 

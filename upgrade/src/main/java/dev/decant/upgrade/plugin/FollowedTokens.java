@@ -1,17 +1,18 @@
 package dev.decant.upgrade.plugin;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import dev.decant.server.access.FirstToken;
-import java.util.List;
-import java.util.Map;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
-import dev.decant.server.access.Tokens;
 import dev.decant.server.UpgradeStage;
 import dev.decant.server.UpgradeWatch;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.decant.server.access.FirstToken;
+import dev.decant.server.access.Tokens;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The catalog, in which each read of tokens first fetches what the old catalog has of them. Until it is shut out, a server of the
@@ -32,8 +33,10 @@ record FollowedTokens(MetadataStore own, OldReads old, UpgradeWatch watch) imple
         return old.read(partition, from, limit)
                 // It may have been shut since this process last looked.
                 .exceptionallyCompose(failure -> watch.refresh()
-                        .thenCompose(looked -> isFollowing() ? CompletableFuture.failedFuture(failure) : completedFuture(List.of())))
-                .thenCombine(own.read(partition, from, limit), (theirs, ours) -> merge(partition, from, limit, theirs, ours))
+                        .thenCompose(looked ->
+                                isFollowing() ? CompletableFuture.failedFuture(failure) : completedFuture(List.of())))
+                .thenCombine(
+                        own.read(partition, from, limit), (theirs, ours) -> merge(partition, from, limit, theirs, ours))
                 .thenCompose(merged -> merged);
     }
 
@@ -45,7 +48,8 @@ record FollowedTokens(MetadataStore own, OldReads old, UpgradeWatch watch) imple
             MetadataPartition partition, String from, int limit, List<MetadataRow> theirs, List<MetadataRow> ours) {
         Map<String, MetadataRow> had = ours.stream().collect(Collectors.toMap(MetadataRow::key, row -> row));
         List<MetadataRow> lacking = theirs.stream()
-                .filter(row -> !had.containsKey(row.key()) || MetadataRow.PRECEDENCE.compare(had.get(row.key()), row) < 0)
+                .filter(row ->
+                        !had.containsKey(row.key()) || MetadataRow.PRECEDENCE.compare(had.get(row.key()), row) < 0)
                 .toList();
         return lacking.isEmpty()
                 ? completedFuture(ours)

@@ -1,23 +1,23 @@
 package dev.decant.upgrade.plugin;
 
-import dev.decant.protocol.support.Async;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.HashMap;
+import dev.decant.protocol.documents.LiveSet;
+import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
-import dev.decant.protocol.port.LatestVersion;
-import java.util.List;
-import dev.decant.protocol.documents.LiveSet;
-import java.util.Map;
-import java.util.Optional;
-import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
-import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -56,12 +56,18 @@ final class MirroredRows implements RowStore {
 
     @Override
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
-        return route(storage, () -> own.rows().read(storage, key), ring -> both(ring, storage).read(key));
+        return route(
+                storage,
+                () -> own.rows().read(storage, key),
+                ring -> both(ring, storage).read(key));
     }
 
     @Override
     public CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
-        return route(storage, () -> own.rows().latest(storage, key), ring -> both(ring, storage).latest(key));
+        return route(
+                storage,
+                () -> own.rows().latest(storage, key),
+                ring -> both(ring, storage).latest(key));
     }
 
     @Override
@@ -69,12 +75,16 @@ final class MirroredRows implements RowStore {
         return route(
                 storage,
                 () -> own.rows().write(storage, rows),
-                ring -> CompletableFuture.allOf(old.write(ring, rows), own.rows().write(storage, rows)));
+                ring -> CompletableFuture.allOf(
+                        old.write(ring, rows), own.rows().write(storage, rows)));
     }
 
     @Override
     public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
-        return route(storage, () -> own.rows().scan(storage, range, limit), ring -> both(ring, storage).scan(range, limit));
+        return route(
+                storage,
+                () -> own.rows().scan(storage, range, limit),
+                ring -> both(ring, storage).scan(range, limit));
     }
 
     private LiveSet both(Storage onRing, Storage storage) {

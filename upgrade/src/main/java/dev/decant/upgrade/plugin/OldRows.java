@@ -1,16 +1,16 @@
 package dev.decant.upgrade.plugin;
 
-import java.util.concurrent.CompletableFuture;
-import dev.decant.upgrade.cql.CqlRowStore;
+import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
-import dev.decant.protocol.port.LatestVersion;
-import java.util.List;
-import java.util.Optional;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
-import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.row.Storage;
+import dev.decant.upgrade.cql.CqlRowStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The rings behind the port for rows. They keep no claims and tell no clocks, so versions are chosen as the earlier release did. */
 record OldRows(CqlRowStore rings) implements RowStore {
@@ -21,13 +21,15 @@ record OldRows(CqlRowStore rings) implements RowStore {
 
     @Override
     public CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
-        return read(storage, key).thenApply(row -> new LatestVersion(row.map(Row::micros).orElse(0L), List.of()));
+        return read(storage, key)
+                .thenApply(row -> new LatestVersion(row.map(Row::micros).orElse(0L), List.of()));
     }
 
     /** A row that is only a claim has no version. */
     @Override
     public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
-        return rings.write(storage, rows.stream().filter(row -> row.micros() >= 0).toList());
+        return rings.write(
+                storage, rows.stream().filter(row -> row.micros() >= 0).toList());
     }
 
     @Override

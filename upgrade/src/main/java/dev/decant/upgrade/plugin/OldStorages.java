@@ -1,15 +1,15 @@
 package dev.decant.upgrade.plugin;
 
-import java.util.concurrent.CompletableFuture;
 import dev.decant.protocol.catalog.CopyTotals;
-import java.util.List;
 import dev.decant.protocol.port.MetadataPartition;
-import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
-import java.util.Optional;
-import dev.decant.protocol.support.RecordCodec;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The storages that have rows on Cassandra. Each keeps its id, and has been given groups and opened empty. Every site has a
@@ -31,13 +31,18 @@ public record OldStorages(MetadataStore metadata) {
 
         /** The one whose movers copy it. */
         public String siteAmong(List<String> sites) {
-            return sites.stream().sorted().toList().get(Math.floorMod(storage.id().hashCode(), sites.size()));
+            return sites.stream()
+                    .sorted()
+                    .toList()
+                    .get(Math.floorMod(storage.id().hashCode(), sites.size()));
         }
 
         MetadataRow toRow() {
             RecordCodec.Out out = RecordCodec.out().text(table).storage(storage).text(oldPlacement);
             return new MetadataRow(
-                    storage.id(), copied.isPresent() ? 2 : 1, out.optional(copied, (each, it) -> it.write(each)).seal());
+                    storage.id(),
+                    copied.isPresent() ? 2 : 1,
+                    out.optional(copied, (each, it) -> it.write(each)).seal());
         }
 
         static Entry of(MetadataRow row) {
@@ -51,7 +56,8 @@ public record OldStorages(MetadataStore metadata) {
     }
 
     public CompletableFuture<List<Entry>> all() {
-        return MetadataReads.all(this::page, PAGE_LINES).thenApply(rows -> rows.stream().map(Entry::of).toList());
+        return MetadataReads.all(this::page, PAGE_LINES)
+                .thenApply(rows -> rows.stream().map(Entry::of).toList());
     }
 
     /** Empty if the storage does without the ring. */

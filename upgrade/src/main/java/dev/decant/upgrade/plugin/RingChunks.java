@@ -1,29 +1,30 @@
 package dev.decant.upgrade.plugin;
 
-import java.util.ArrayList;
-import dev.decant.protocol.support.Async;
-import dev.decant.store.transfer.Barriers;
-import dev.decant.mover.pacing.Chunk;
-import dev.decant.mover.copy.ChunkCopier;
-import java.util.concurrent.CompletableFuture;
-import dev.decant.protocol.row.CorruptRow;
-import dev.decant.upgrade.cql.CqlRowStore;
-import java.util.HashMap;
-import dev.decant.protocol.row.HashRange;
-import dev.decant.protocol.row.Key;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.decant.protocol.move.RangePass;
-import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.decant.mover.config.Settings;
-import dev.decant.protocol.row.Storage;
-import dev.decant.store.catalog.StoreClient;
+import dev.decant.mover.copy.ChunkCopier;
+import dev.decant.mover.pacing.Chunk;
+import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.transfer.Barriers;
+import dev.decant.upgrade.cql.CqlRowStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a storage from its ring, a chunk at a time. Each chunk is read at every replica of every site, so a write that only one of
@@ -51,7 +52,13 @@ final class RingChunks {
 
     static RangePass passOf(OldStorages.Entry entry) {
         return new RangePass(
-                entry.table(), LABEL + "-" + entry.storage().id(), LABEL, RangePass.Kind.SWEEP, entry.onRing(), entry.storage(), HashRange.ALL);
+                entry.table(),
+                LABEL + "-" + entry.storage().id(),
+                LABEL,
+                RangePass.Kind.SWEEP,
+                entry.onRing(),
+                entry.storage(),
+                HashRange.ALL);
     }
 
     Optional<ChunkCopier> of(RangePass pass) {
@@ -68,7 +75,8 @@ final class RingChunks {
 
             @Override
             public CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority) {
-                return gather(pass.from(), rest, reach).thenCompose(page -> copy(pass, rest.endingAt(page.end()), page));
+                return gather(pass.from(), rest, reach)
+                        .thenCompose(page -> copy(pass, rest.endingAt(page.end()), page));
             }
         });
     }
@@ -108,11 +116,13 @@ final class RingChunks {
     }
 
     private CompletableFuture<?> spread(Storage storage, HashRange range) {
-        List<Long> groups = storage.runs().subList(storage.runOf(range.from()), storage.runOf(range.to() - 1) + 1).stream()
-                .map(Storage.Run::group)
-                .distinct()
-                .toList();
-        return Async.map(settings.sites(), site -> Async.map(groups, group -> barriers.pass(group, settings.site(), site)));
+        List<Long> groups =
+                storage.runs().subList(storage.runOf(range.from()), storage.runOf(range.to() - 1) + 1).stream()
+                        .map(Storage.Run::group)
+                        .distinct()
+                        .toList();
+        return Async.map(
+                settings.sites(), site -> Async.map(groups, group -> barriers.pass(group, settings.site(), site)));
     }
 
     private CompletableFuture<Map<Key, Row>> readBack(Storage storage, HashRange range) {

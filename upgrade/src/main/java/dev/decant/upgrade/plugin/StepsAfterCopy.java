@@ -1,21 +1,22 @@
 package dev.decant.upgrade.plugin;
 
-import dev.decant.protocol.support.Async;
-import java.util.concurrent.CompletableFuture;
 import dev.decant.protocol.catalog.CopyTotals;
-import java.util.function.Function;
-import dev.decant.protocol.move.MoveTask;
-import java.util.Optional;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.StepWork;
 import dev.decant.protocol.row.Storage;
-import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.support.Async;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * A fill or a carry reads replicas, and would miss the rows that are still on a ring. So no step is confirmed for a table until its
  * storages are copied. Only a deletion goes ahead, as far as its purge, since it reads nothing.
  */
-record StepsAfterCopy(StepWork work, Function<TableIncarnation, CompletableFuture<Void>> requireCopied) implements StepWork {
+record StepsAfterCopy(StepWork work, Function<TableIncarnation, CompletableFuture<Void>> requireCopied)
+        implements StepWork {
     @Override
     public CompletableFuture<CopyTotals> perform(MoveTask task, Step step, TableIncarnation incarnation) {
         return (task.order().isDeletion() && step != Step.PURGED ? Async.done() : requireCopied.apply(incarnation))

@@ -1,31 +1,31 @@
 package dev.decant.upgrade.plugin;
 
-import dev.decant.protocol.support.Async;
-import java.util.function.BooleanSupplier;
+import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.ChunkCopier;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import dev.decant.mover.copy.PassRunner;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.operations.role.MoverPlugin;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.move.RangePass;
+import dev.decant.protocol.move.StepWork;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.server.UpgradeStage;
+import dev.decant.server.UpgradeWatch;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.decant.mover.membership.MoverMembership;
-import dev.decant.operations.role.MoverPlugin;
 import java.util.Optional;
-import dev.decant.mover.copy.PassRunner;
-import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.move.RangePass;
 import java.util.Set;
-import dev.decant.mover.config.Settings;
-import dev.decant.protocol.move.StepWork;
-import dev.decant.protocol.row.Storage;
-import dev.decant.protocol.catalog.TableIncarnation;
-import dev.decant.protocol.port.Unavailable;
-import dev.decant.server.UpgradeStage;
-import dev.decant.server.UpgradeWatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** A mover's share of the copying. The sites divide the storages, and then a site's movers. Whoever finds all copied ends the upgrade. */
 final class StorageCopies implements MoverPlugin {
@@ -90,8 +90,10 @@ final class StorageCopies implements MoverPlugin {
         long began = ports.loop().nanos();
         return storages.all().thenCompose(all -> {
             rest = SHORTEST_REST.plusNanos(REST_PER_READ * (ports.loop().nanos() - began));
-            List<OldStorages.Entry> left = all.stream().filter(it -> it.copied().isEmpty()).toList();
-            failures.keySet().retainAll(left.stream().map(it -> it.storage().id()).collect(Collectors.toSet()));
+            List<OldStorages.Entry> left =
+                    all.stream().filter(it -> it.copied().isEmpty()).toList();
+            failures.keySet()
+                    .retainAll(left.stream().map(it -> it.storage().id()).collect(Collectors.toSet()));
             for (OldStorages.Entry entry : left) {
                 String id = entry.storage().id();
                 BooleanSupplier isOwn = () -> isOfThisSite(entry) && membership.owns(id);
@@ -123,7 +125,10 @@ final class StorageCopies implements MoverPlugin {
                     failures.remove(id);
                     if (failure != null && wanted.getAsBoolean()) {
                         PeriodicTask.reportIfBug(ports, entry.table(), failure);
-                        failures.put(id, "table " + entry.table() + ": " + Async.cause(failure).getMessage());
+                        failures.put(
+                                id,
+                                "table " + entry.table() + ": "
+                                        + Async.cause(failure).getMessage());
                     }
                     return null;
                 });
@@ -133,7 +138,8 @@ final class StorageCopies implements MoverPlugin {
     private CompletableFuture<Void> requireCopied(TableIncarnation table) {
         List<Storage> asked = isOver() ? List.of() : table.storages(settings.sites());
         return Async.map(asked, storages::uncopied).thenAccept(found -> {
-            List<OldStorages.Entry> left = found.stream().flatMap(Optional::stream).toList();
+            List<OldStorages.Entry> left =
+                    found.stream().flatMap(Optional::stream).toList();
             left.forEach(entry -> copy(entry, () -> isOfThisSite(entry)));
             if (!left.isEmpty()) {
                 throw new Unavailable("the upgrade to copy this table from Cassandra");

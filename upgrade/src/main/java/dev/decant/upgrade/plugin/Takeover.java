@@ -1,17 +1,17 @@
 package dev.decant.upgrade.plugin;
 
-import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.decant.operations.role.MoverPlugin;
-import dev.decant.wire.process.NettyLoop;
-import dev.decant.protocol.port.Ports;
-import dev.decant.upgrade.cql.RingClient;
-import dev.decant.upgrade.cql.RingsConfig;
 import dev.decant.mover.config.Settings;
-import dev.decant.store.catalog.StoreClient;
+import dev.decant.operations.role.MoverPlugin;
+import dev.decant.protocol.port.Ports;
 import dev.decant.server.UpgradePlugin;
 import dev.decant.server.UpgradeStage;
 import dev.decant.server.UpgradeWatch;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.upgrade.cql.RingClient;
+import dev.decant.upgrade.cql.RingsConfig;
+import dev.decant.wire.process.NettyLoop;
+import java.time.Duration;
 
 /** The plug-in. It lets go of the old rings when the upgrade is done, so that no process has to restart for that. */
 public final class Takeover implements UpgradePlugin {

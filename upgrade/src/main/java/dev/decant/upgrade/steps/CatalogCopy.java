@@ -1,31 +1,31 @@
 package dev.decant.upgrade.steps;
 
-import java.util.ArrayList;
-import dev.decant.protocol.support.Async;
-import dev.decant.protocol.catalog.Catalog;
-import dev.decant.operations.role.ClusterFounder;
-import java.util.stream.Collectors;
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.groups.Copies;
+import dev.decant.operations.role.ClusterFounder;
+import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Fact;
-import dev.decant.server.FoundingPlan;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
-import dev.decant.upgrade.cql.OldCatalog;
-import dev.decant.upgrade.plugin.OldStorages;
-import java.util.Optional;
-import dev.decant.mover.config.Placement;
-import dev.decant.mover.config.PlacementRegistry;
-import dev.decant.upgrade.cql.RingsConfig;
-import java.util.Set;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.server.FoundingPlan;
 import dev.decant.store.catalog.StoreClient;
-import dev.decant.protocol.catalog.TableFacts;
-import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.upgrade.cql.OldCatalog;
+import dev.decant.upgrade.cql.RingsConfig;
+import dev.decant.upgrade.plugin.OldStorages;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Copies the old catalog into the new one. Rows keep their stamps, so a second copy adds only what has changed. */
 final class CatalogCopy {
@@ -53,11 +53,14 @@ final class CatalogCopy {
 
     /** @param facts by table */
     void run(Map<String, List<Fact>> facts) {
-        List<TableFacts> tables = facts.entrySet().stream().map(it -> TableFacts.of(it.getKey(), it.getValue())).toList();
+        List<TableFacts> tables = facts.entrySet().stream()
+                .map(it -> TableFacts.of(it.getKey(), it.getValue()))
+                .toList();
         Map<String, List<Long>> groups = recordPlacements(tables);
         UnaryOperator<Storage> convert = storage -> {
             String name = placements.nameOf(storage.placement()).orElse(storage.placement());
-            return new Storage(storage.id(), name, storage.shards(), List.of()).spreadOver(groups.getOrDefault(name, List.of()));
+            return new Storage(storage.id(), name, storage.shards(), List.of())
+                    .spreadOver(groups.getOrDefault(name, List.of()));
         };
         openStorages(tables, convert);
         // A server that saw a storage without its entry would do without the ring.
@@ -69,9 +72,16 @@ final class CatalogCopy {
                 CALLS_AT_ONCE,
                 it -> shared.write(
                         Catalog.partitionOf(it.getKey()),
-                        it.getValue().stream().map(conversion::of).map(Fact::toRow).toList())));
+                        it.getValue().stream()
+                                .map(conversion::of)
+                                .map(Fact::toRow)
+                                .toList())));
         copy(old.shared(), SHARED_SHELVES, MetadataPartition.Scope.EVERYWHERE, shared);
-        sites.forEach(site -> copy(old.of(site), SITE_SHELVES, MetadataPartition.Scope.SITE, fresh.in(site).metadata()));
+        sites.forEach(site -> copy(
+                old.of(site),
+                SITE_SHELVES,
+                MetadataPartition.Scope.SITE,
+                fresh.in(site).metadata()));
     }
 
     /** Gives the groups of each. */
@@ -87,9 +97,15 @@ final class CatalogCopy {
         Map<String, List<Long>> groups = new HashMap<>();
         for (Placement wanted : placements.wanted(known, inUse)) {
             Placement made = fresh.await(() -> new ClusterFounder(fresh.store()).withGroups(wanted));
-            long changes = recorded.stream().filter(row -> row.key().equals(made.name())).mapToLong(MetadataRow::stamp).sum();
-            fresh.await(() -> fresh.store().metadata()
-                    .write(PlacementRegistry.PARTITION, List.of(new MetadataRow(made.name(), 2 + changes, made.toBytes()))));
+            long changes = recorded.stream()
+                    .filter(row -> row.key().equals(made.name()))
+                    .mapToLong(MetadataRow::stamp)
+                    .sum();
+            fresh.await(() -> fresh.store()
+                    .metadata()
+                    .write(
+                            PlacementRegistry.PARTITION,
+                            List.of(new MetadataRow(made.name(), 2 + changes, made.toBytes()))));
             groups.put(made.name(), made.groups());
         }
         return groups;
@@ -98,14 +114,16 @@ final class CatalogCopy {
     private void openStorages(List<TableFacts> tables, UnaryOperator<Storage> convert) {
         record Due(OldStorages.Entry entry, int incarnation) {}
         OldStorages storages = new OldStorages(fresh.store().metadata());
-        Set<String> entered = fresh.await(storages::all).stream().map(it -> it.storage().id()).collect(Collectors.toSet());
+        Set<String> entered =
+                fresh.await(storages::all).stream().map(it -> it.storage().id()).collect(Collectors.toSet());
         List<Due> due = new ArrayList<>();
         for (TableFacts table : tables) {
             for (TableIncarnation incarnation : table.incarnations()) {
                 FactConversion.withRows(incarnation, sites).stream()
                         .filter(it -> !entered.contains(it.id()))
                         .forEach(it -> due.add(new Due(
-                                new OldStorages.Entry(table.table(), convert.apply(it), it.placement(), Optional.empty()),
+                                new OldStorages.Entry(
+                                        table.table(), convert.apply(it), it.placement(), Optional.empty()),
                                 incarnation.number())));
             }
         }
@@ -113,7 +131,9 @@ final class CatalogCopy {
         fresh.await(() -> Async.forEach(
                 due,
                 CALLS_AT_ONCE,
-                it -> Async.map(everySite, store -> Copies.openEmpty(store, it.entry.table(), it.incarnation, it.entry.storage()))
+                it -> Async.map(
+                                everySite,
+                                store -> Copies.openEmpty(store, it.entry.table(), it.incarnation, it.entry.storage()))
                         .thenCompose(opened -> storages.record(it.entry))));
     }
 
@@ -124,15 +144,18 @@ final class CatalogCopy {
                     .collect(Collectors.groupingBy(
                             it -> new MetadataPartition(scope, it.partition(), it.keep()),
                             Collectors.mapping(OldCatalog.Line::row, Collectors.toList())));
-            fresh.await(() -> Async.forEach(List.copyOf(byPartition.entrySet()), CALLS_AT_ONCE, it -> to.write(it.getKey(), it.getValue())));
+            fresh.await(() -> Async.forEach(
+                    List.copyOf(byPartition.entrySet()), CALLS_AT_ONCE, it -> to.write(it.getKey(), it.getValue())));
             lines.clear();
         };
-        from.shelves().stream().filter(it -> it.matches(shelves)).forEach(shelf -> from.forEach(shelf, line -> {
-            lines.add(line);
-            if (lines.size() == LINES_AT_ONCE) {
-                flush.run();
-            }
-        }));
+        from.shelves().stream()
+                .filter(it -> it.matches(shelves))
+                .forEach(shelf -> from.forEach(shelf, line -> {
+                    lines.add(line);
+                    if (lines.size() == LINES_AT_ONCE) {
+                        flush.run();
+                    }
+                }));
         flush.run();
     }
 }

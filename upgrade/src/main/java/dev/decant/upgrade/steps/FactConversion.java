@@ -1,13 +1,13 @@
 package dev.decant.upgrade.steps;
 
 import dev.decant.protocol.catalog.Fact;
-import java.util.List;
-import java.util.Optional;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
-import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.row.Storage;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -28,7 +28,9 @@ record FactConversion(UnaryOperator<Storage> convert) {
                 order.target().map(convert),
                 order.terms(),
                 order.origin(),
-                order.spared().stream().map(it -> new Order.Spared(convert.apply(it.storage()), it.by())).toList(),
+                order.spared().stream()
+                        .map(it -> new Order.Spared(convert.apply(it.storage()), it.by()))
+                        .toList(),
                 order.versionFloor());
     }
 
@@ -43,6 +45,8 @@ record FactConversion(UnaryOperator<Storage> convert) {
         Order order = it.order();
         return order.from().equals(Optional.of(storage))
                 || (order.targets(storage)
-                        && (!order.rank().made(storage) || it.reached(Step.MIRRORING) || !it.confirmations().isEmpty()));
+                        && (!order.rank().made(storage)
+                                || it.reached(Step.MIRRORING)
+                                || !it.confirmations().isEmpty()));
     }
 }

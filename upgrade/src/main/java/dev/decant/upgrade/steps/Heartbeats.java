@@ -1,13 +1,13 @@
 package dev.decant.upgrade.steps;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.HashMap;
 import dev.decant.protocol.lease.HeartbeatTable;
+import dev.decant.protocol.port.MetadataRow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.decant.protocol.port.MetadataRow;
+import java.util.function.Function;
 
 /** Tells which processes of one kind still run, by whether their rows in each site's catalog go on changing. */
 final class Heartbeats {

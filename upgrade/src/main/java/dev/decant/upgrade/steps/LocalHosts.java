@@ -1,12 +1,12 @@
 package dev.decant.upgrade.steps;
 
 import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.LocalUpgrade;
 import dev.decant.server.Config;
 import dev.decant.server.FoundingPlan;
-import java.util.List;
-import dev.decant.cluster.LocalUpgrade;
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 
 /** A local cluster, whose processes the upgrade starts and stops itself. */
 public record LocalHosts(LocalUpgrade cluster, Config config) implements Installation {
@@ -43,7 +43,8 @@ public record LocalHosts(LocalUpgrade cluster, Config config) implements Install
 
     @Override
     public String finish(String id) {
-        return "The nodes of Cassandra are stopped. Their data is in %s, which you may delete.".formatted(cluster.finish(id));
+        return "The nodes of Cassandra are stopped. Their data is in %s, which you may delete."
+                .formatted(cluster.finish(id));
     }
 
     @Override

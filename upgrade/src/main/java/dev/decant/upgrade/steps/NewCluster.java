@@ -1,33 +1,33 @@
 package dev.decant.upgrade.steps;
 
-import dev.decant.protocol.support.Async;
-import dev.decant.store.transfer.Barriers;
 import dev.decant.mover.catalog.CatalogIndexes;
-import java.time.Clock;
-import dev.decant.operations.role.ClusterFounder;
-import java.util.concurrent.CompletableFuture;
-import dev.decant.server.Config;
-import java.time.Duration;
-import dev.decant.server.FoundingPlan;
-import dev.decant.store.format.Group;
-import java.util.HashMap;
-import java.util.HexFormat;
 import dev.decant.mover.config.Limits;
-import java.util.List;
-import java.util.Map;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.operations.role.ClusterFounder;
+import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.MetadataPartition;
-import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
-import dev.decant.mover.membership.MoverMembership;
-import dev.decant.wire.process.NettyLoop;
-import dev.decant.store.format.NodeRef;
-import java.util.Optional;
-import dev.decant.protocol.lease.ServerRegistry;
-import dev.decant.store.catalog.StoreClient;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.server.Config;
+import dev.decant.server.FoundingPlan;
 import dev.decant.server.UpgradeStage;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.transfer.Barriers;
+import dev.decant.wire.process.NettyLoop;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The store that takes over, as the command reaches it from one site. */
 final class NewCluster implements AutoCloseable {
@@ -55,7 +55,8 @@ final class NewCluster implements AutoCloseable {
 
     /** As a process of that site would use it. */
     StoreClient in(String site) {
-        return bySite.computeIfAbsent(site, it -> config.store().open(loop, it, config.lease(), (event, subject, detail) -> {}));
+        return bySite.computeIfAbsent(
+                site, it -> config.store().open(loop, it, config.lease(), (event, subject, detail) -> {}));
     }
 
     <T> T await(Supplier<CompletableFuture<T>> step) {
@@ -64,12 +65,14 @@ final class NewCluster implements AutoCloseable {
 
     /** Without placements, so that the stage is the first thing in the catalog. */
     void found(List<String> sites, FoundingPlan plan) {
-        List<NodeRef> nodes = plan.nodes().stream().filter(it -> sites.contains(it.site())).toList();
+        List<NodeRef> nodes =
+                plan.nodes().stream().filter(it -> sites.contains(it.site())).toList();
         await(() -> new ClusterFounder(store).found(sites, nodes, plan.catalogRing(), List.of()));
         if (await(() -> UpgradeStage.settle(store.metadata())).isPresent()) {
             return;
         }
-        if (!await(() -> store.metadata().settle(CatalogIndexes.DIRECTORY, "", 1)).isEmpty()) {
+        if (!await(() -> store.metadata().settle(CatalogIndexes.DIRECTORY, "", 1))
+                .isEmpty()) {
             throw new IllegalStateException("the new nodes already have tables of their own: upgrade onto empty ones");
         }
         reach(UpgradeStage.BEGUN);
@@ -107,7 +110,8 @@ final class NewCluster implements AutoCloseable {
 
     List<MetadataRow> read(String site, MetadataPartition partition) {
         MetadataStore metadata = in(site).metadata();
-        return await(() -> MetadataReads.all((from, limit) -> metadata.read(partition, from, limit), Limits.STANDARD.partitionPageLines()));
+        return await(() -> MetadataReads.all(
+                (from, limit) -> metadata.read(partition, from, limit), Limits.STANDARD.partitionPageLines()));
     }
 
     @Override

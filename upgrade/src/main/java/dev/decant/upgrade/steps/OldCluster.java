@@ -1,25 +1,25 @@
 package dev.decant.upgrade.steps;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import java.util.Comparator;
-import dev.decant.server.Config;
-import java.time.Duration;
 import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.sites.SiteFact;
+import dev.decant.protocol.sites.SiteFacts;
+import dev.decant.protocol.support.RecordCodec;
+import dev.decant.server.Config;
+import dev.decant.upgrade.cql.OldCatalog;
+import dev.decant.upgrade.cql.RingsConfig;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import dev.decant.protocol.port.MetadataRow;
-import dev.decant.upgrade.cql.OldCatalog;
 import java.util.Optional;
-import dev.decant.protocol.support.RecordCodec;
-import dev.decant.upgrade.cql.RingsConfig;
-import java.security.SecureRandom;
-import dev.decant.protocol.sites.SiteFact;
-import dev.decant.protocol.sites.SiteFacts;
 import java.util.TreeMap;
-import dev.decant.protocol.port.Unavailable;
+import java.util.zip.CRC32C;
 
 /** The earlier release, as its catalog shows it. */
 final class OldCluster implements AutoCloseable {
@@ -55,7 +55,8 @@ final class OldCluster implements AutoCloseable {
                 catalog.shared().read("sites").stream()
                         .map(row -> RecordCodec.read(
                                 row.value(),
-                                in -> new SiteFact(in.text(), in.code(SiteFact.Stage.class), in.list(RecordCodec.In::text))))
+                                in -> new SiteFact(
+                                        in.text(), in.code(SiteFact.Stage.class), in.list(RecordCodec.In::text))))
                         .toList());
     }
 
@@ -76,7 +77,8 @@ final class OldCluster implements AutoCloseable {
                 facts.computeIfAbsent(table, any -> new ArrayList<>()).add(Fact.of(line.row()));
             } catch (Unavailable unreadable) {
                 throw new IllegalStateException(
-                        "the fact %s of table %s cannot be read: %s".formatted(line.row().key(), table, unreadable.getMessage()),
+                        "the fact %s of table %s cannot be read: %s"
+                                .formatted(line.row().key(), table, unreadable.getMessage()),
                         unreadable);
             }
         });
@@ -91,7 +93,10 @@ final class OldCluster implements AutoCloseable {
         byte[] laterFormat = {3};
         CRC32C checksum = new CRC32C();
         checksum.update(laterFormat);
-        byte[] value = ByteBuffer.allocate(1 + Integer.BYTES).put(laterFormat).putInt((int) checksum.getValue()).array();
+        byte[] value = ByteBuffer.allocate(1 + Integer.BYTES)
+                .put(laterFormat)
+                .putInt((int) checksum.getValue())
+                .array();
         // Above the erasure of an earlier try, whatever this machine's clock says.
         for (String site : sites) {
             for (long stamp = System.currentTimeMillis(); blocker(site).isEmpty(); stamp *= 2) {
@@ -111,7 +116,13 @@ final class OldCluster implements AutoCloseable {
             if (catalog.of(site).read(SECRETS).isEmpty()) {
                 byte[] secret = new byte[SECRET_BYTES];
                 random.nextBytes(secret);
-                catalog.of(site).write(SECRETS, new MetadataRow(HexFormat.of().toHexDigits(random.nextLong()), 1, RecordCodec.out().bytes(secret).seal()));
+                catalog.of(site)
+                        .write(
+                                SECRETS,
+                                new MetadataRow(
+                                        HexFormat.of().toHexDigits(random.nextLong()),
+                                        1,
+                                        RecordCodec.out().bytes(secret).seal()));
             }
         }
     }
@@ -134,11 +145,15 @@ final class OldCluster implements AutoCloseable {
     }
 
     private List<MetadataRow> roster(String site) {
-        return catalog.of(site).read(ROSTER).stream().filter(row -> !row.key().equals(BLOCKER)).toList();
+        return catalog.of(site).read(ROSTER).stream()
+                .filter(row -> !row.key().equals(BLOCKER))
+                .toList();
     }
 
     private Optional<MetadataRow> blocker(String site) {
-        return catalog.of(site).read(ROSTER).stream().filter(row -> row.key().equals(BLOCKER)).findFirst();
+        return catalog.of(site).read(ROSTER).stream()
+                .filter(row -> row.key().equals(BLOCKER))
+                .findFirst();
     }
 
     @Override

@@ -1,15 +1,15 @@
 package dev.decant.upgrade.steps;
 
 import dev.decant.protocol.catalog.Fact;
-import java.util.List;
-import java.util.Map;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderState;
-import java.util.function.Predicate;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The orders that may yet change which storages of a table are live. The new movers take over all others: a retention, an
@@ -21,7 +21,8 @@ record OpenOrders(Map<String, OrderState> byTable) {
         facts.forEach((table, its) -> TableFacts.of(table, its)
                 .current()
                 .map(TableIncarnation::top)
-                .filter(top -> !top.reached(Step.EXPIRED) && !(top.reached(Step.PROMOTED) && top.awaited(sites).isEmpty()))
+                .filter(top -> !top.reached(Step.EXPIRED)
+                        && !(top.reached(Step.PROMOTED) && top.awaited(sites).isEmpty()))
                 .ifPresent(top -> open.put(table, top)));
         return new OpenOrders(open);
     }
@@ -39,10 +40,13 @@ record OpenOrders(Map<String, OrderState> byTable) {
     private List<String> describe(Predicate<OrderState> which) {
         return byTable.entrySet().stream()
                 .filter(it -> which.test(it.getValue()))
-                .map(it -> "%s (%s%s)".formatted(
-                        it.getKey(),
-                        it.getValue().step(),
-                        it.getValue().isPaused() ? ", paused" : it.getValue().isHeld() ? ", held" : ""))
+                .map(it -> "%s (%s%s)"
+                        .formatted(
+                                it.getKey(),
+                                it.getValue().step(),
+                                it.getValue().isPaused()
+                                        ? ", paused"
+                                        : it.getValue().isHeld() ? ", held" : ""))
                 .toList();
     }
 }

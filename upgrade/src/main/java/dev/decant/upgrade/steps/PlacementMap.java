@@ -1,12 +1,12 @@
 package dev.decant.upgrade.steps;
 
-import java.util.Collection;
+import dev.decant.mover.config.Placement;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.FoundingPlan;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.decant.mover.config.Placement;
-import dev.decant.protocol.row.PlacementName;
 import java.util.TreeMap;
 
 /** Where the storages of each old placement go. It depends only on the founding plan, so every run gives the same. */
@@ -22,7 +22,9 @@ record PlacementMap(FoundingPlan plan) {
                 .filter(it -> it.shortName().equals(name.shortName()))
                 .map(Placement::name)
                 .findFirst()
-                .or(() -> Optional.of(old).filter(it -> plan.nodes().stream().anyMatch(node -> node.ring().equals(name.ring()))));
+                .or(() -> Optional.of(old)
+                        .filter(it -> plan.nodes().stream()
+                                .anyMatch(node -> node.ring().equals(name.ring()))));
     }
 
     /**
@@ -45,7 +47,10 @@ record PlacementMap(FoundingPlan plan) {
                                 .formatted(it.shortName(), it.ring()));
             }
             if (name.equals(Optional.of(it.name()))) {
-                wanted.merge(it.name(), it, (planned, before) -> before.closed() && old.contains(before) ? planned.close() : planned);
+                wanted.merge(
+                        it.name(),
+                        it,
+                        (planned, before) -> before.closed() && old.contains(before) ? planned.close() : planned);
             }
         }
         return List.copyOf(wanted.values());

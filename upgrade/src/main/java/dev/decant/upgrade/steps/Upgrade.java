@@ -1,26 +1,25 @@
 package dev.decant.upgrade.steps;
 
-import java.util.HashSet;
-import java.util.Set;
-
-import java.util.Collections;
-import dev.decant.server.Config;
-import dev.decant.upgrade.plugin.CopyReport;
-import java.time.Duration;
 import dev.decant.protocol.catalog.Fact;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
 import dev.decant.protocol.port.MetadataStore;
-import org.jspecify.annotations.Nullable;
-import dev.decant.upgrade.plugin.OldStorages;
-import java.util.Optional;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.sites.SiteFacts;
+import dev.decant.server.Config;
+import dev.decant.server.UpgradeStage;
 import dev.decant.upgrade.cql.RingTool;
 import dev.decant.upgrade.cql.RingsConfig;
-import dev.decant.protocol.sites.SiteFacts;
+import dev.decant.upgrade.plugin.CopyReport;
+import dev.decant.upgrade.plugin.OldStorages;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import dev.decant.protocol.port.Unavailable;
-import dev.decant.server.UpgradeStage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a cluster from Cassandra to the store: docs/upgrading.md says how. All that it has done is in the two catalogs, so it may be
@@ -35,7 +34,8 @@ public final class Upgrade implements AutoCloseable {
     /** A node of Cassandra acknowledges no write that it took longer ago than this. */
     private static final Duration WRITES_IN_FLIGHT = Duration.ofSeconds(10);
 
-    private static final String RESTART = "Restart every server on this release, one at a time. After the last there is no way back";
+    private static final String RESTART =
+            "Restart every server on this release, one at a time. After the last there is no way back";
     private static final String STEP = "Step %d of 6: %s";
 
     /** Hears what it is doing or waiting for. A new {@code phase} is news, and a new line alone is only progress. */
@@ -78,7 +78,8 @@ public final class Upgrade implements AutoCloseable {
                         return finish();
                     }
                     case ABANDONED ->
-                        throw new IllegalStateException("this upgrade was abandoned: empty the new nodes' data folders, and begin again");
+                        throw new IllegalStateException(
+                                "this upgrade was abandoned: empty the new nodes' data folders, and begin again");
                 }
             }
         });
@@ -89,7 +90,8 @@ public final class Upgrade implements AutoCloseable {
         step = 0;
         return persist(timeout, () -> {
             if (stage().hasReached(UpgradeStage.SHUTTING_OUT)) {
-                throw new IllegalStateException("the earlier release is shut out, so there is no way back: run decant upgrade to its end");
+                throw new IllegalStateException(
+                        "the earlier release is shut out, so there is no way back: run decant upgrade to its end");
             }
             List<String> sites = fresh.sites();
             hosts.restartServers(false);
@@ -128,7 +130,9 @@ public final class Upgrade implements AutoCloseable {
             }
             SiteFacts facts = old().sites();
             Waiting.whileAny(facts.awaited(), "Let the old movers finish the retirement, which waits for these sites");
-            List<String> sites = config.sites().stream().filter(it -> !facts.retired().contains(it)).toList();
+            List<String> sites = config.sites().stream()
+                    .filter(it -> !facts.retired().contains(it))
+                    .toList();
             say("Founding the new cluster. Every new node must be running");
             fresh.found(sites, hosts.startNodes(sites));
             return fresh.stage().orElseThrow();
@@ -139,7 +143,8 @@ public final class Upgrade implements AutoCloseable {
         step = 2;
         List<String> sites = fresh.sites();
         if (old().catalog().isShut()) {
-            throw new IllegalStateException("these rings were upgraded onto other nodes, which have all later writes: start those");
+            throw new IllegalStateException(
+                    "these rings were upgraded onto other nodes, which have all later writes: start those");
         }
         awaitQuiet(sites);
         // First the block and then the look, so that no order gets further than what is seen.
@@ -162,7 +167,9 @@ public final class Upgrade implements AutoCloseable {
         if (!unfinished.isEmpty()) {
             old().unblockHandshakes(sites);
             hosts.startOldMovers();
-            Waiting.whileAny(unfinished, "Give no more commands. With the old movers running, finish or cancel the moves of these tables");
+            Waiting.whileAny(
+                    unfinished,
+                    "Give no more commands. With the old movers running, finish or cancel the moves of these tables");
         }
         hosts.stopOldMovers();
         Waiting.whileAny(movers, "Stop these old movers");
@@ -204,7 +211,8 @@ public final class Upgrade implements AutoCloseable {
         leaveOutRetired(sites);
         MetadataStore metadata = fresh.store().metadata();
         List<OldStorages.Entry> all = fresh.await(new OldStorages(metadata)::all);
-        List<OldStorages.Entry> left = all.stream().filter(it -> it.copied().isEmpty()).toList();
+        List<OldStorages.Entry> left =
+                all.stream().filter(it -> it.copied().isEmpty()).toList();
         if (left.isEmpty()) {
             fresh.reach(UpgradeStage.DONE);
             return;
@@ -214,7 +222,8 @@ public final class Upgrade implements AutoCloseable {
                 left.stream()
                         .map(it -> it.siteAmong(sites))
                         .distinct()
-                        .filter(site -> reports.stream().noneMatch(it -> it.site().equals(site)))
+                        .filter(site ->
+                                reports.stream().noneMatch(it -> it.site().equals(site)))
                         .sorted()
                         .toList(),
                 "Operators' commands work again. Start the movers on this release in");
@@ -232,7 +241,9 @@ public final class Upgrade implements AutoCloseable {
 
     /** A site that is lost meanwhile can be retired as ever. The old rings know nothing of that. */
     private void leaveOutRetired(List<String> sites) {
-        List<String> retired = fresh.await(fresh.store().charters()::get).sites().stream().filter(it -> !sites.contains(it)).toList();
+        List<String> retired = fresh.await(fresh.store().charters()::get).sites().stream()
+                .filter(it -> !sites.contains(it))
+                .toList();
         if (!retired.equals(leftOut)) {
             for (String name : rings.rings().keySet()) {
                 try (RingTool ring = new RingTool(rings, name)) {

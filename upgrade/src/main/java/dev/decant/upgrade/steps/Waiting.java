@@ -15,7 +15,8 @@ final class Waiting extends RuntimeException {
     static void whileAny(List<String> names, String instruction) {
         if (!names.isEmpty()) {
             String more = names.size() > NAMES_SHOWN ? ", and %,d more".formatted(names.size() - NAMES_SHOWN) : "";
-            throw new Waiting(instruction + ": " + String.join(", ", names.subList(0, Math.min(NAMES_SHOWN, names.size()))) + more);
+            throw new Waiting(instruction + ": "
+                    + String.join(", ", names.subList(0, Math.min(NAMES_SHOWN, names.size()))) + more);
         }
     }
 }

@@ -1,14 +1,12 @@
 package dev.decant.lab.faults.scenario;
 
-import java.time.Duration;
-import java.io.IOException;
 import dev.decant.cluster.LocalCluster;
-import java.nio.file.Path;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.load.Stats;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-
-import dev.decant.cluster.ClusterProcess.Role;
+import java.nio.file.Path;
+import java.time.Duration;
 
 /** {@code decant upgrade} takes a cluster of the last release on Cassandra to this one. Its tables have moved before, and move again after. */
 public final class Upgrade {
@@ -20,7 +18,8 @@ public final class Upgrade {
         run.rest();
         run.sample();
         upgrade(run);
-        run.expect(cluster.processes().stream().allMatch(cluster::isUpgraded), "a process of the earlier release is left");
+        run.expect(
+                cluster.processes().stream().allMatch(cluster::isUpgraded), "a process of the earlier release is left");
         int promoted = run.operators().promoted();
         run.resume();
         run.await("a move after the upgrade", () -> run.operators().promoted() > promoted);
@@ -33,7 +32,8 @@ public final class Upgrade {
     private static void upgrade(ScenarioRun run) {
         try {
             Process command = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
                             "-cp",
                             System.getProperty("java.class.path"),
                             "dev.decant.cli.Decant",
