@@ -53,11 +53,11 @@ public enum UpgradeStage implements Coded {
     }
 
     public CompletableFuture<Void> record(MetadataStore metadata) {
-        return metadata.write(PARTITION, List.of(toRow()));
+        return metadata.write(PARTITION, List.of(rowOf(this)));
     }
 
-    private MetadataRow toRow() {
-        return new MetadataRow(KEY, code, RecordCodec.out().code(this).seal());
+    private static MetadataRow rowOf(UpgradeStage stage) {
+        return new MetadataRow(KEY, stage.code, RecordCodec.out().code(stage).seal());
     }
 
     private static CompletableFuture<Optional<UpgradeStage>> of(CompletableFuture<List<MetadataRow>> read) {

@@ -116,15 +116,13 @@ final class OldCluster implements AutoCloseable {
             if (catalog.of(site).read(SECRETS).isEmpty()) {
                 byte[] secret = new byte[SECRET_BYTES];
                 random.nextBytes(secret);
-                catalog.of(site)
-                        .write(
-                                SECRETS,
-                                new MetadataRow(
-                                        HexFormat.of().toHexDigits(random.nextLong()),
-                                        1,
-                                        RecordCodec.out().bytes(secret).seal()));
+                catalog.of(site).write(SECRETS, secretRow(HexFormat.of().toHexDigits(random.nextLong()), secret));
             }
         }
+    }
+
+    private static MetadataRow secretRow(String key, byte[] secret) {
+        return new MetadataRow(key, 1, RecordCodec.out().bytes(secret).seal());
     }
 
     /** Of any server that may hold one. */
