@@ -13,7 +13,7 @@ probe('outage-still-hides-a-setback', async () => {
   const skew = (p, s) => decant('cluster', 'skew', p.name, `${s}s`);
   const upTo = async (server, headers) => Date.parse((await call(server, 'GET', '/v1/sites', undefined, headers)).json.sites?.find(it => it.name === east.site).replicatedUpTo);
   const path = await table('t', 'hot', 1, [east, ...sites.map(it => it.server)]);
-  cluster().processes.filter(p => p.role !== 'storage').forEach(p => skew(p, AHEAD));
+  cluster().processes.filter(p => p.site).forEach(p => skew(p, AHEAD));
   for (const {server} of sites) await until(150, 'the time is not ahead', async () => await upTo(server) > Date.now() + (AHEAD - 15) * 1000);
   decant('cluster', 'cut', east.site);
   await sleep(1);
@@ -22,13 +22,14 @@ probe('outage-still-hides-a-setback', async () => {
   say('written in', east.site);
   await sleep(5);
   if (outage) await Promise.all(sites.map(it => kill(it.node)));
-  for (const {trial, server, mover} of sites) {
+  for (const {trial, server, mover, node} of sites) {
+    skew(node, 0);
     skew(server, 0);
     if (trial === 'restart') await kill(mover);
     if (trial !== 'in-turn') skew(mover, 0);
     if (trial === 'restart') decant('cluster', 'start', mover.name);
   }
-  [east, of('mover')[0]].forEach(p => skew(p, 0));
+  [east, of('mover')[0], of('storage')[0]].forEach(p => skew(p, 0));
   if (outage) { await sleep(10); await Promise.all(sites.map(it => start(it.node))); }
   say('the catalogs are up');
   await sleep(15);

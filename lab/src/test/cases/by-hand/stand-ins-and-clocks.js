@@ -11,14 +11,14 @@ const byMyClock = () => eastUpTo({'decant-time': Date.now()});
 probe('stand-ins-and-clocks', async () => {
   const path = await table('plain'), keys = range(100).map(i => `k${i}`);
   promise((await call(west, 'GET', '/v1/sites', undefined, {'decant-time': 'noon'})).status === 400, 'a time that is no number was taken');
-  inRole('server', 'mover').forEach(p => decant('cluster', 'skew', p.name, '600s'));
+  inRole('server', 'mover', 'storage').forEach(p => decant('cluster', 'skew', p.name, '600s'));
   await until(90, 'the time did not go ahead', async () => await eastUpTo() > Date.now() + 500e3);
   const lag = Date.now() - await byMyClock();
   promise(lag >= 0 && lag < 60e3, `by the caller's clock the time is ${lag} ms old`);
 
   await Promise.all(inRole('mover').map(kill));
   const stopped = Date.now();
-  inRole('server', 'mover').forEach(p => decant('cluster', 'skew', p.name, '0s'));
+  inRole('server', 'mover', 'storage').forEach(p => decant('cluster', 'skew', p.name, '0s'));
   await sleep(15);
   const age = stopped - await eastUpTo();
   promise(age >= 0 && age < 90e3, `with the clocks set right, the time lies ${age} ms before the movers stopped`);
