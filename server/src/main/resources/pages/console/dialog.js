@@ -3,10 +3,13 @@
 import { h } from "./dom.js";
 import { button } from "./parts.js";
 
+// Not randomUUID, which a page over plain HTTP lacks.
+const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 /** Asks, then calls act with the form's values and a key that all its tries share. The dialog stays open until that has succeeded. */
 export function ask({ title, text, fields, confirm, danger, act }) {
-  // Not randomUUID, which a page over plain HTTP lacks.
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  let key = newKey();
+  let mayHaveActed = false;
   const error = h("p.notice.bad", { role: "alert", hidden: "" });
   const submit = h(`button.${danger ? "danger" : "primary"}`, confirm);
   const buttons = h(
@@ -25,6 +28,9 @@ export function ask({ title, text, fields, confirm, danger, act }) {
       dispatchEvent(new Event("decant-changed"));
     } catch (failure) {
       const refused = failure.status < 500;
+      // A key that was refused stays refused. One whose try may still take effect must be kept, or it could do so twice.
+      mayHaveActed ||= !refused;
+      if (!mayHaveActed) key = newKey();
       error.textContent = refused ? failure.message : `No answer (${failure.message}). It may still take effect.`;
       error.hidden = submit.disabled = false;
     }

@@ -35,13 +35,14 @@ class ReleaseIT {
 
     @AfterEach
     void stop() throws Exception {
-        sh("[ ! -e etc/control ] || etc/control stop");
+        sh("for control in etc/control*; do [ ! -e $control ] || $control stop; done");
     }
 
     @Test
     void installsStartsAndMovesATable() throws Exception {
         assumeTrue(Files.exists(ARCHIVE), "-Dquick builds no archive");
-        String host = LoopbackAddresses.draw(new Random()).of(0, 0);
+        LoopbackAddresses addresses = LoopbackAddresses.draw(new Random());
+        String host = addresses.of(0, 0);
         Files.writeString(
                 dir.resolve("trial.yaml"), TOPOLOGY.replace("HOST", host).replace("DIR", dir.toString()));
         sh("mkdir opt && tar -xzf " + ARCHIVE + " -C opt --strip-components 1");
@@ -52,6 +53,8 @@ class ReleaseIT {
         sh("decant table create t --placement hot && decant doc put t key '{\"stars\":5}'");
         sh("decant move start t --placement cold --wait");
         assertThat(sh("decant doc get t key")).contains("{\"stars\":5}");
+
+        addARing(addresses.of(0, 1));
 
         // The first token is taken out only on the host, and the files of the next render have it again.
         String restart = " && etc/control stop server && etc/control start && etc/control wait";
@@ -82,6 +85,23 @@ class ReleaseIT {
         sh("etc/control stop && mv data kept && etc/control start storage");
         assertThat(sh("! decant init" + config)).contains("but no node has its data");
         sh("etc/control stop && rm -r data && mv kept data");
+    }
+
+    /** No process is restarted for it. Both hosts' files lie in one folder here. */
+    private void addARing(String host) throws Exception {
+        Path topology = dir.resolve("trial.yaml");
+        Files.writeString(
+                topology,
+                Files.readString(topology)
+                        .replace("cold: main", "cold: main, big: big")
+                        .replace("sizes: {", "sizes: {big: {heapMiB: 384, frugal: true}, ")
+                        .replace("rings: {", "rings: {big: [" + host + "], "));
+        sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/*/home-* etc");
+        sh("cp rendered/hosts/" + host + "/control etc/control-big && etc/control-big start");
+        sh("decant init --config etc/home-mover-1/config.json && etc/control-big wait");
+        sh("until decant placement list | grep big || ((SECONDS > 120)); do sleep 1; done");
+        sh("decant move start t --placement big --wait");
+        assertThat(sh("decant doc get t key")).contains("{\"stars\":5}");
     }
 
     private String sh(String command) throws IOException, InterruptedException {

@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster with everything on: it works, and it lets in nobody else. */
 class SecureClusterIT {
@@ -134,10 +136,14 @@ class SecureClusterIT {
     }
 
     @Test
-    void everyPortOfEveryProcessSpeaksOnlyTls() throws IOException {
+    void everyPortButThatOfANodesHealthSpeaksOnlyTls() throws IOException {
         for (ClusterProcess member : cluster.processes()) {
             for (int port : listeningPorts(member.pid())) {
-                assertThat(namedBy(member.address(), port)).as("port %d", port).isEqualTo("CN=" + member.name());
+                if (port != Ring.HTTP_PORT) {
+                    assertThat(namedBy(member.address(), port))
+                            .as("port %d", port)
+                            .isEqualTo("CN=" + member.name());
+                }
             }
         }
         String server = cluster.process("us-east-server-1").address();
@@ -145,6 +151,52 @@ class SecureClusterIT {
             plain.getOutputStream().write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
             assertThat(new String(plain.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
                     .doesNotContain("HTTP");
+        }
+    }
+
+    @Test
+    void aNodesPlainPortShowsNothingOfTablesOrSecrets() throws IOException {
+        decant("table create hidden-name --placement hot --shards 1");
+        decant("doc put hidden-name hidden-key {}");
+
+        for (String path : List.of("/healthz", "/readyz", "/metrics")) {
+            assertThat(plainAnswer(path))
+                    .contains(" 200 ")
+                    .doesNotContain(
+                            "hidden-",
+                            cluster.token(),
+                            cluster.store("us-east").credentials().secrets().get(0));
+        }
+        assertThat(plainAnswer("/v1/tables")).contains(" 404 ");
+    }
+
+    private static String plainAnswer(String path) throws IOException {
+        try (Socket socket = new Socket(node.address(), Ring.HTTP_PORT)) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream()
+                    .write(("GET " + path + " HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")
+                            .getBytes(StandardCharsets.US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    /** A peer's handshake may take as long as a lag between sites, so a node bounds how many wait, and not for how long. */
+    @ParameterizedTest
+    @ValueSource(ints = {Ring.INTERNODE_PORT, Ring.HTTP_PORT})
+    void aSilentStrangerAtANodeGivesWayToNewerOnes(int port) throws IOException {
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            for (int i = 0; i < 600; i++) {
+                strangers.add(new Socket(node.address(), port));
+            }
+            for (Socket oldest : strangers.subList(0, 50)) {
+                assertThat(bytesUntilClosed(oldest)).isLessThan(100);
+            }
+            decant("table create beside-" + port + " --placement hot --shards 1");
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
         }
     }
 
@@ -168,10 +220,11 @@ class SecureClusterIT {
     @Test
     void strangersGetLittleOfANodesPorts() throws IOException {
         long logged = Files.size(cluster.log(node.name()));
-        for (int port : List.of(Ring.INTERNODE_PORT)) {
+        for (int port : List.of(Ring.INTERNODE_PORT, Ring.HTTP_PORT)) {
             for (int i = 0; i < 500; i++) {
                 try (Socket socket = new Socket(node.address(), port)) {
-                    socket.getOutputStream().write(("no handshake " + i).getBytes(StandardCharsets.US_ASCII));
+                    socket.getOutputStream()
+                            .write(("no handshake " + i + "\r\n\r\n").getBytes(StandardCharsets.US_ASCII));
                     bytesUntilClosed(socket);
                 }
             }
@@ -180,10 +233,7 @@ class SecureClusterIT {
 
         ClusterProcess server = cluster.process("us-east-server-1");
         try (Socket withoutHello = new Socket(
-                        server.address(),
-                        listeningPorts(server.pid()).iterator().next());
-                Socket silent = new Socket(node.address(), Ring.INTERNODE_PORT)) {
-            assertThat(bytesUntilClosed(silent)).isZero();
+                server.address(), listeningPorts(server.pid()).iterator().next())) {
             assertThat(bytesUntilClosed(withoutHello)).isZero();
         }
         decant("table create after-strangers --placement hot --shards 1");

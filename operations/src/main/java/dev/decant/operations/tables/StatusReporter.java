@@ -15,6 +15,7 @@ import dev.decant.protocol.move.MoveStateMachine;
 import dev.decant.protocol.move.NextAction;
 import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -173,7 +174,7 @@ final class StatusReporter {
         }
         if (top.step() == Step.QUEUED && obstacles.isEmpty()) {
             return Optional.of("its turn among the moves to placement "
-                    + top.order().target().orElseThrow().placement());
+                    + PlacementName.shorten(top.order().target().orElseThrow().placement()));
         }
         // A site that is cut off can leave no note, and is the one that most needs naming.
         List<String> silent = top.awaited(settings.sites()).stream()
