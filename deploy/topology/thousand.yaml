@@ -5,7 +5,7 @@ paths:
   release: /opt/decant
   config: /etc/decant
   data: /srv/decant        # the data disk
-  state: /var/lib/decant   # another disk: a node remembers here what its data disk should hold
+  state: /var/lib/decant   # without systemd only: the processes' ids
   logs: /var/log/decant    # without systemd only
 placements: {hot: hot, cold: cold}
 catalogRing: catalog

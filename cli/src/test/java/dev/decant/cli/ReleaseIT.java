@@ -99,8 +99,9 @@ class ReleaseIT {
         sh("decant deploy render trial.yaml --out rendered && cp -r rendered/hosts/*/home-* etc");
         sh("cp rendered/hosts/" + host + "/control etc/control-big && etc/control-big start");
         sh("decant init --config etc/home-mover-1/config.json && etc/control-big wait");
-        sh("until decant placement list | grep big || ((SECONDS > 120)); do sleep 1; done");
-        sh("decant move start t --placement big --wait");
+        // Each server hears of the placement within seconds.
+        sh("until decant move start t --placement big; do ((SECONDS < 120)) || exit 1; sleep 1; done");
+        assertThat(sh("decant move watch t")).contains("-> big/");
         assertThat(sh("decant doc get t key")).contains("{\"stars\":5}");
     }
 
