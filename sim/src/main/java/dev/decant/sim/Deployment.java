@@ -60,6 +60,12 @@ public final class Deployment {
         members.addAll(movers);
     }
 
+    /** Runs until every server is ready. */
+    public Deployment ready() {
+        world.runUntil(() -> servers.stream().allMatch(it -> it.role().isReady()), shape.lease());
+        return this;
+    }
+
     public World world() {
         return world;
     }

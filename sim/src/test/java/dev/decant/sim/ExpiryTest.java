@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Retentions that end together are worked off together, and not one after another. */
@@ -43,7 +44,7 @@ class ExpiryTest {
 
     private final World world = World.small(1, List.of("east", "west"));
     private final Deployment deployment =
-            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {}));
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {})).ready();
     private final Ports ports = world.ports(world.boot("earlier", "east"), (event, subject, detail) -> {});
 
     @Test
@@ -59,6 +60,7 @@ class ExpiryTest {
     }
 
     @Test
+    @Tag("slow")
     void oneExpiryTakesEverySparedCopyThoughTheClocksWereSetBack() {
         create();
         for (int copy = 1; copy <= COPIES; copy++) {
@@ -104,6 +106,7 @@ class ExpiryTest {
     }
 
     @Test
+    @Tag("slow")
     void aTableHasOnlySoManyCopies() {
         create();
         int most = Limits.STANDARD.copiesPerTable();
@@ -114,6 +117,7 @@ class ExpiryTest {
     }
 
     @Test
+    @Tag("slow")
     void aTableThatAlwaysRetainsACopyKeepsFewCopiesAndFacts() {
         create();
         for (int move = 1; move <= 100; move++) {
@@ -150,6 +154,7 @@ class ExpiryTest {
     }
 
     @Test
+    @Tag("slow")
     void rollbacksBackAndForthKeepFewFacts() {
         create();
         moveTo(2, RETAIN);

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -56,6 +57,7 @@ class LateCommandsTest {
     }
 
     @Test
+    @Tag("slow")
     void everyMovesStatusForetellsTheAnswerToItsCancel() {
         Random random = new Random(1);
         List<String> ids = new ArrayList<>(List.of(move(2)));
@@ -119,6 +121,7 @@ class LateCommandsTest {
     /** The deletion lands at one moment after another of its rival's way to the purge, and ranks above or below it. */
     @ParameterizedTest
     @MethodSource("delays")
+    @Tag("slow")
     void aDeletionThatIsAcknowledgedIsRetainedWheneverItLands(int millis) {
         SimulatedProcess<ServerRole> slow = deployment.serversOf(0).get(0);
         SimulatedProcess<ServerRole> rival = deployment.serversOf(1).get(0);

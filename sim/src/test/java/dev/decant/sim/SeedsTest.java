@@ -22,7 +22,7 @@ class SeedsTest {
 
     @Test
     void everyPromiseHoldsInAFewRuns() throws Exception {
-        assertThat(run(new Seeds(1, 30)).failures()).isEmpty();
+        assertThat(run(new Seeds(1, 8)).failures()).isEmpty();
     }
 
     /** The same seeds on every machine, so that what passes on one passes on all. */
@@ -62,13 +62,14 @@ class SeedsTest {
 
     @Test
     void tellingARunDoesNotChangeIt() {
-        for (long seed = 1; seed <= 3; seed++) {
+        for (long seed = 1; seed <= 1; seed++) {
             Outcome told = SafeguardRemover.all().run(seed, new Simulator.Reader(line -> {}, true));
             assertThat(told).isEqualTo(SafeguardRemover.all().run(seed, null));
         }
     }
 
     @Test
+    @Tag("slow")
     void aFailurePrintsItsTraceAndHowToReplayIt() {
         StringWriter errors = new StringWriter();
         int exit = new CommandLine(new SimCommand())

@@ -56,7 +56,7 @@ class DocumentWritesTest {
 
     private final World world = World.small(1, List.of("east"));
     private final Deployment deployment =
-            new Deployment(world, new Deployment.Shape(2, 1, Duration.ofSeconds(10), new Limits() {}));
+            new Deployment(world, new Deployment.Shape(2, 1, Duration.ofSeconds(10), new Limits() {})).ready();
     private final SimulatedProcess<ServerRole> fast = deployment.servers().get(0);
     private final DocumentWrites one = writesOf(fast);
     private final DocumentWrites two = writesOf(deployment.servers().get(1));

@@ -41,6 +41,7 @@ public final class BarrierRepair {
     private List<String> sites = List.of();
     private State state = State.RUNNING;
     private long advancedAt;
+    private long advances;
 
     public BarrierRepair(Ports ports, Settings settings, Copies copies, Barriers barriers) {
         this.ports = ports;
@@ -61,6 +62,10 @@ public final class BarrierRepair {
 
     private CompletableFuture<Void> rest(String id, Throwable failure) {
         PeriodicTask.reportIfBug(ports, id, failure);
+        // A backlog may take longer than the patience, so long as it shrinks.
+        long now = passed.keySet().stream().mapToLong(barriers::advancesOf).sum();
+        advancedAt = now > advances ? ports.loop().nanos() : advancedAt;
+        advances = now;
         if (ports.loop().nanos() - advancedAt
                 > settings.limits().repairPatience().toNanos()) {
             state = State.FAILED;

@@ -7,6 +7,7 @@ import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
@@ -71,6 +72,9 @@ public final class PlacementRegistry {
 
     /** The full name of the open placement that an operator means. */
     public Optional<String> resolve(String given) {
+        if (!loaded) {
+            throw new Unavailable("the placements have not been read yet");
+        }
         return opened().filter(it -> it.isCalled(given)).map(Placement::name).findFirst();
     }
 

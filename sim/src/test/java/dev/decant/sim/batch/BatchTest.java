@@ -52,6 +52,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -95,7 +96,7 @@ class BatchTest {
 
     private void start(long seed) {
         world = World.small(seed, List.of("east", "west"));
-        deployment = new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), NARROW));
+        deployment = new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), NARROW)).ready();
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.ORDERED && detail.startsWith("MOVE")) {
                 movesOrdered.add(subject.split(" ")[0]);
@@ -133,6 +134,7 @@ class BatchTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @Tag("slow")
     void outlivesItsServerAndEveryMover(long seed) {
         start(seed);
         world.backend().setFaultRates(FaultRates.CHOPPY);
@@ -427,6 +429,7 @@ class BatchTest {
 
     @ParameterizedTest
     @MethodSource("calls")
+    @Tag("slow")
     void aDriverThatWakesAfterACancelMovesNoTable(int call) {
         start(call);
         Machine driver = applyAndPauseDriverAt(call);
@@ -445,6 +448,7 @@ class BatchTest {
 
     @ParameterizedTest
     @MethodSource("calls")
+    @Tag("slow")
     void aDriverThatWakesAfterTheEndMovesNoTableTwice(int call) {
         start(call);
         Machine driver = applyAndPauseDriverAt(call);
@@ -486,6 +490,7 @@ class BatchTest {
 
     @ParameterizedTest
     @MethodSource("callsOfACancel")
+    @Tag("slow")
     void aLateCancelLeavesAMoveThatItsBatchCountsAsPromoted(int call) {
         Machine driver = promoteWhileTheCancelIsHeldUp(call);
         driver.wake();
@@ -497,6 +502,7 @@ class BatchTest {
 
     @ParameterizedTest
     @MethodSource("callsOfACancel")
+    @Tag("slow")
     void aLateCancelUndoesNoLaterMove(int call) {
         Machine driver = promoteWhileTheCancelIsHeldUp(call);
         move("t0", 8, Duration.ofHours(1));
@@ -542,6 +548,7 @@ class BatchTest {
     /** The promotion is before the cancel, after it, or across it, and the driver may die before it has counted. */
     @ParameterizedTest
     @MethodSource("calls")
+    @Tag("slow")
     void aCancelThatRacesAPromotionIsCountedAsItEnds(int call) {
         start(call);
         Machine driver = applyAndFindDriver(ONE_HELD);
@@ -646,6 +653,7 @@ class BatchTest {
     /** Operators steer the table in both sites, in cuts and between them. Only the batch's move goes to cold, and nothing rolls it back. */
     @ParameterizedTest
     @MethodSource("seeds")
+    @Tag("slow")
     void aCancelledBatchCountsItsMoveByWhereTheTableEnds(int seed) {
         start(seed);
         Random random = new Random(seed);
@@ -1031,6 +1039,21 @@ class BatchTest {
     }
 
     @Test
+    void aServerThatHasNotReadThePlacementsCallsNoneUnknown() {
+        start(1);
+        world.backend()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.target().equals("placements")));
+        deployment.serversOf(EAST).get(0).machine().crash();
+        deployment.serversOf(EAST).get(0).restart();
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThatThrownBy(() ->
+                        ask(EAST, server -> server.tables().create("new", "hot", 1, Optional.of("key"), "test")))
+                .hasCauseInstanceOf(Unavailable.class);
+    }
+
+    @Test
     void outlivesWhatItsSiteKeepsForItself() {
         start(1);
         apply(EAST, allToCold());
@@ -1038,6 +1061,7 @@ class BatchTest {
         deployment.movers().forEach(mover -> mover.machine().crash());
         world.nodes().loseSiteCatalog(EAST);
         deployment.movers().forEach(SimulatedProcess::restart);
+        await(() -> world.nodes().unready().isEmpty());
         awaitPurged(TABLES);
 
         assertThat(tablesOn("cold")).isEqualTo(TABLES);

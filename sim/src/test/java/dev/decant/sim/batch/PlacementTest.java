@@ -37,7 +37,7 @@ class PlacementTest {
 
     private final World world = World.small(1, List.of("east", "west"));
     private final Deployment deployment =
-            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), Limits.STANDARD));
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), Limits.STANDARD)).ready();
 
     @Test
     void aServerThatIsPausedThroughARemovalPutsNoTableThere() {

@@ -64,6 +64,25 @@ class GroupMovesTest {
     }
 
     @Test
+    void aRollbackCarriesEachChangedKeyOnceAndInFewCalls() {
+        store.create("t", "hot", 16);
+        MoveRequest request = new MoveRequest(
+                Optional.of("cold"), Optional.of(64), Order.Terms.retaining(Duration.ofDays(1)), Optional.empty());
+        MoveStatus move = store.ask(role -> role.moves().start(TableRef.named("t"), request, "operator"));
+        store.await(move, Step.PROMOTED);
+        store.world().runFor(ofSeconds(5));
+        IntStream.range(0, 1000).forEach(it -> store.put("east", "t", "k" + it % 500, "" + it));
+        store.world().runFor(ofSeconds(5));
+
+        watch();
+        store.await(store.ask(role -> role.moves().cancel("t", move.id(), false, "operator")), Step.PROMOTED);
+        // Each of six replicas is written to, from each of three groups to each of three at most.
+        assertThat(sent(TransferCalls.KEEP)).hasSizeBetween(1, 6 * 9);
+        assertThat(sent(TransferCalls.KEEP).stream().flatMap(it -> it.rows().stream()))
+                .hasSize(6 * 500);
+    }
+
+    @Test
     void aRangeIsVerifiedByAnotherReplicaThanLoadedIt() {
         store.create("t", "hot", 1);
         watch();

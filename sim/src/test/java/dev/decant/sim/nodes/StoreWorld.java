@@ -50,6 +50,11 @@ public final class StoreWorld {
         world.runFor(ofSeconds(2));
     }
 
+    /** With one node in each ring, for tests that fail only whole sites and rings. */
+    public static StoreWorld small(Limits limits, String... sites) {
+        return new StoreWorld(1, OwnStore.Shape.of(1, StoreLimits.STANDARD), limits, sites);
+    }
+
     /** The nodes alone, with no server or mover. {@link OwnStore#clientIn} reaches them. */
     public static World founded(long seed, OwnStore.Shape shape, String... sites) {
         World world = new World(seed, List.of(sites), shape);
@@ -129,5 +134,16 @@ public final class StoreWorld {
 
     public <T> T ask(Function<ServerRole, CompletableFuture<T>> call) {
         return world.await(deployment.servers().get(0).ask(call));
+    }
+
+    public <T> T ask(String site, Function<ServerRole, CompletableFuture<T>> call) {
+        return world.await(server(site).ask(call));
+    }
+
+    public void restartMovers() {
+        deployment.movers().forEach(mover -> {
+            mover.machine().crash();
+            mover.restart();
+        });
     }
 }

@@ -30,6 +30,11 @@ public final class Barriers {
 
     private record Barrier(long group, String from, String to) {}
 
+    /** How often a barrier has failed in a row, and what it then wanted and had. */
+    private record Lag(int failures, LogVector wanted, LogVector had) {
+        static final Lag NONE = new Lag(0, LogVector.EMPTY, LogVector.EMPTY);
+    }
+
     private final Quorums quorums;
     private final StoreLimits limits;
     private final SharedRounds<Link, Link, LogVector> vectors =
@@ -38,7 +43,9 @@ public final class Barriers {
             new SharedRounds<>(Integer.MAX_VALUE, (barrier, all) -> run(barrier));
 
     /** Behind a lasting backlog, marks that are taken anew too soon would never be covered. */
-    private final Map<Barrier, Integer> failures = new HashMap<>();
+    private final Map<Barrier, Lag> lags = new HashMap<>();
+
+    private final Map<Long, Long> advances = new HashMap<>();
 
     public Barriers(Quorums quorums, StoreLimits limits) {
         this.quorums = quorums;
@@ -48,6 +55,11 @@ public final class Barriers {
     public CompletableFuture<Void> pass(long group, String from, String to) {
         Barrier barrier = new Barrier(group, from, to);
         return from.equals(to) ? Async.done() : barriers.join(barrier, barrier);
+    }
+
+    /** How often one of the group's barriers has failed, though it had come closer since its last try. */
+    public long advancesOf(long group) {
+        return advances.getOrDefault(group, 0L);
     }
 
     /** All that a quorum of that site has, at some moment after this call. */
@@ -63,7 +75,8 @@ public final class Barriers {
     }
 
     private CompletableFuture<Void> run(Barrier barrier) {
-        Duration patience = limits.callTimeout().multipliedBy(2L << failures.getOrDefault(barrier, 0));
+        Lag last = lags.getOrDefault(barrier, Lag.NONE);
+        Duration patience = limits.callTimeout().multipliedBy(2L << Math.min(MOST_DOUBLINGS, last.failures));
         return vectorOf(barrier.group, barrier.from)
                 .thenCompose(vector -> quorums.askAll(
                                 barrier.group,
@@ -74,11 +87,14 @@ public final class Barriers {
                                                 ReplicaCalls.COVER,
                                                 new ReplicaCalls.Cover(vector, List.of(), patience),
                                                 patience.plus(limits.callTimeout())))
-                        .thenRun(() -> failures.remove(barrier))
+                        .thenRun(() -> lags.remove(barrier))
                         // Only a quorum that answers can be said to lag.
                         .exceptionallyCompose(failure -> vectorOf(barrier.group, barrier.to)
-                                .thenRun(() -> {
-                                    failures.merge(barrier, 1, (before, one) -> Math.min(MOST_DOUBLINGS, before + 1));
+                                .thenAccept(has -> {
+                                    lags.put(barrier, new Lag(last.failures + 1, vector, has));
+                                    if (!last.had.covers(has.lower(last.wanted))) {
+                                        advances.merge(barrier.group, 1L, Long::sum);
+                                    }
                                     throw new Unavailable(
                                             barrier.to + " to take " + BACKLOG + " from " + barrier.from,
                                             Async.cause(failure));
