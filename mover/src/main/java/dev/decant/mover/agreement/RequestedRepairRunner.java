@@ -65,14 +65,15 @@ public final class RequestedRepairRunner {
 
     private CompletableFuture<Void> poll() {
         Set<Open> served = running.values().stream().flatMap(List::stream).collect(toSet());
-        return all(RepairRequests.OPEN).thenCompose(rows -> {
-            List<Open> waiting = rows.stream()
-                    .filter(row -> isMine(row.key()))
-                    .map(Open::of)
-                    .filter(open -> !served.contains(open))
-                    .toList();
-            return waiting.isEmpty() ? Async.done() : all(READINGS).thenCompose(begun -> serve(waiting, begun));
-        });
+        return MetadataReads.all(ports.metadata()::poll, RepairRequests.OPEN, limits.partitionPageLines())
+                .thenCompose(rows -> {
+                    List<Open> waiting = rows.stream()
+                            .filter(row -> isMine(row.key()))
+                            .map(Open::of)
+                            .filter(open -> !served.contains(open))
+                            .toList();
+                    return waiting.isEmpty() ? Async.done() : all(READINGS).thenCompose(begun -> serve(waiting, begun));
+                });
     }
 
     /** Readings that have begun go first. */

@@ -46,6 +46,11 @@ public final class BatchingMetadataStore implements MetadataStore {
     }
 
     @Override
+    public CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
+        return send(() -> metadata.poll(partition, from, limit));
+    }
+
+    @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return send(() -> metadata.settle(partition, from, limit));
     }

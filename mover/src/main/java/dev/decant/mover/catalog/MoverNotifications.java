@@ -68,7 +68,7 @@ public final class MoverNotifications {
 
     /** Passes on what other processes have told since the last call. False if some of that was missed. */
     public CompletableFuture<Boolean> listen(Consumer<String> listener) {
-        return ports.metadata().read(PARTITION, "", WRITERS).thenApply(rows -> {
+        return ports.metadata().poll(PARTITION, "", WRITERS).thenApply(rows -> {
             boolean complete = true;
             for (MetadataRow row : rows) {
                 long unheard = row.stamp() - heard.getOrDefault(row.key(), 0L);

@@ -101,6 +101,11 @@ public interface Limits extends ProtocolLimits {
         return Duration.ofSeconds(10);
     }
 
+    /** How often a mover tells the others of its site that it is there. */
+    default Duration moverBeat() {
+        return moverSilence().dividedBy(3);
+    }
+
     /** A mover that has been silent this long gets no share of the work. */
     default Duration moverSilence() {
         return Duration.ofSeconds(3);

@@ -36,7 +36,7 @@ public final class MoverMembership {
         this.limits = limits;
         this.run = run;
         this.runs = new HeartbeatTable(ports, limits, PARTITION);
-        this.heartbeats = new PeriodicTask(ports, limits::heartbeat, this::beat);
+        this.heartbeats = new PeriodicTask(ports, limits::moverBeat, this::beat);
     }
 
     public PeriodicTask routine() {

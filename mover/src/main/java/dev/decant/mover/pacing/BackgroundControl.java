@@ -60,7 +60,7 @@ public final class BackgroundControl {
     /** For a mover. It tells the nodes again and again, as one that restarts has forgotten. */
     public List<PeriodicTask> routines() {
         return List.of(
-                new PeriodicTask(ports, limits::holdPoll, this::read),
+                new PeriodicTask(ports, limits::holdPoll, () -> read(ports.metadata()::poll)),
                 new PeriodicTask(ports, limits::slowPoll, this::settle),
                 telling);
     }
@@ -71,8 +71,12 @@ public final class BackgroundControl {
     }
 
     public CompletableFuture<BackgroundLimits> read() {
+        return read(ports.metadata()::read);
+    }
+
+    private CompletableFuture<BackgroundLimits> read(MetadataReads.Source source) {
         long began = ports.loop().nanos();
-        return MetadataReads.all(ports, PARTITION, limits.partitionPageLines())
+        return MetadataReads.all(source, PARTITION, limits.partitionPageLines())
                 .thenCompose(rows -> {
                     rows.forEach(this::learn);
                     lastReadAt = Optional.of(began);

@@ -146,7 +146,7 @@ final class BatchStore {
 
     /** The ids of this site's plans that still need a driver, unless it has lost the list, and of some whose opening failed half-way. */
     CompletableFuture<List<String>> unfinished() {
-        return MetadataReads.all(ports, UNFINISHED, pageLines)
+        return MetadataReads.all(metadata::poll, UNFINISHED, pageLines)
                 .thenApply(lines -> lines.stream().map(MetadataRow::key).toList());
     }
 

@@ -23,6 +23,14 @@ public interface MetadataStore {
     /** The first {@code limit} rows whose key is at least {@code from}. Fewer means that there are no more. */
     CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit);
 
+    /**
+     * For one who reads the same page again and again, and on whose answer no promise rests. It gives what the last poll gave until
+     * it hears of a change. That usually takes a moment, but may take some seconds.
+     */
+    default CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
+        return read(partition, from, limit);
+    }
+
     /** Like {@link #read}, at a quorum of every site: what one site's quorum had, all have when it returns. */
     CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit);
 

@@ -40,7 +40,8 @@ public final class SiteRegistry {
     }
 
     public PeriodicTask routine(Supplier<Duration> period) {
-        return new PeriodicTask(ports, () -> loaded ? period.get() : limits.firstRetry(), this::refresh);
+        return new PeriodicTask(
+                ports, () -> loaded ? period.get() : limits.firstRetry(), () -> refresh(ports.metadata()::poll));
     }
 
     public SiteFacts facts() {
@@ -107,9 +108,13 @@ public final class SiteRegistry {
     }
 
     public CompletableFuture<Void> refresh() {
-        return MetadataReads.all(ports, FACTS, limits.partitionPageLines())
+        return refresh(ports.metadata()::read);
+    }
+
+    private CompletableFuture<Void> refresh(MetadataReads.Source source) {
+        return MetadataReads.all(source, FACTS, limits.partitionPageLines())
                 .thenAccept(this::learn)
-                .thenCompose(learnt -> ports.metadata().read(NOTICE, "", 1))
+                .thenCompose(learnt -> source.read(NOTICE, "", 1))
                 .thenAccept(notices -> {
                     notice = notice.or(() -> notices.stream().findFirst().map(SiteFact::of));
                     loaded = true;

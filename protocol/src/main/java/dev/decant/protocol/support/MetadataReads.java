@@ -15,6 +15,11 @@ public final class MetadataReads {
     /** Reads a page of rows: from which key, and how many. */
     public interface Pages extends BiFunction<String, Integer, CompletableFuture<List<MetadataRow>>> {}
 
+    /** One of the {@link dev.decant.protocol.port.MetadataStore}'s ways to read. */
+    public interface Source {
+        CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit);
+    }
+
     private MetadataReads() {}
 
     /** The smallest key above this one. */
@@ -34,6 +39,10 @@ public final class MetadataReads {
 
     public static CompletableFuture<List<MetadataRow>> all(Ports ports, MetadataPartition partition, int pageLines) {
         return all((from, limit) -> ports.metadata().read(partition, from, limit), pageLines);
+    }
+
+    public static CompletableFuture<List<MetadataRow>> all(Source source, MetadataPartition partition, int pageLines) {
+        return all((from, limit) -> source.read(partition, from, limit), pageLines);
     }
 
     public static CompletableFuture<List<MetadataRow>> all(Pages pages, int pageLines) {

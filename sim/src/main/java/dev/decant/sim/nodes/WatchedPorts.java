@@ -58,6 +58,11 @@ record WatchedPorts(OwnStore store, Machine machine, SimulatedNetwork.Endpoint e
     }
 
     @Override
+    public CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
+        return play(Verb.READ, partition.name(), () -> real.metadata().poll(partition, from, limit));
+    }
+
+    @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return play(Verb.SETTLE, partition.name(), () -> real.metadata().settle(partition, from, limit));
     }

@@ -31,6 +31,10 @@ public final class NodeCalls {
     public static final Call<Nothing, Nothing> GO_ON =
             new Call<>(84, "go-on", Callee.NODE, Lane.CLIENT, Nothing.class, Nothing.class);
 
+    /** Tells a node that it has been running since before its cluster's id was drawn, so that it has forgotten nothing. */
+    public static final Call<Start, Nothing> WITNESSED =
+            new Call<>(85, "witnessed", Callee.NODE, Lane.CLIENT, Start.class, Nothing.class);
+
     private NodeCalls() {}
 
     /**
@@ -39,7 +43,11 @@ public final class NodeCalls {
     public record Greeting(
             @Tag(1) NodeRef node,
             @Tag(2) Optional<Charter> charter,
-            @Tag(3) boolean isSure) {}
+            @Tag(3) boolean isSure,
+            @Tag(4) Start start) {}
+
+    /** @param id random, and drawn anew at each start of a node */
+    public record Start(@Tag(1) long id) {}
 
     /** @param waitingFor why the node is not ready, or empty if it has learnt its replicas and they all vote */
     public record Report(

@@ -44,6 +44,7 @@ final class CatalogStore implements MetadataStore {
     private final CharterSource charters;
     private final StoreLimits limits;
     private final String site;
+    private final Map<Long, Polls> polls = new TreeMap<>();
     private long lastMicros;
     private long lastNanos;
 
@@ -88,13 +89,30 @@ final class CatalogStore implements MetadataStore {
     }
 
     private CompletableFuture<Void> store(String where, MetadataPartition partition, List<Row> lines) {
-        return charters.get()
-                .thenCompose(charter -> rows.write(where, shardOf(charter, where, partition), lines, true));
+        return charters.get().thenCompose(charter -> {
+            Shard shard = shardOf(charter, where, partition);
+            return rows.write(where, shard, lines, true)
+                    .thenRun(() -> pollsOf(shard.group())
+                            .hasWritten(Lines.start(partition.name()).hash()));
+        });
     }
 
     @Override
     public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
         return read(partition, from, limit, (charter, read) -> List.of(quorumOf(site, read)));
+    }
+
+    @Override
+    public CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
+        return charters.get().thenCompose(charter -> {
+            long group = shardOf(charter, site, partition).group();
+            return pollsOf(group)
+                    .poll(charter.catalog(group), partition.name(), from, limit, () -> read(partition, from, limit));
+        });
+    }
+
+    private Polls pollsOf(long group) {
+        return polls.computeIfAbsent(group, first -> new Polls(loop, quorums, limits));
     }
 
     @Override

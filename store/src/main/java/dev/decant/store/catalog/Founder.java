@@ -42,8 +42,12 @@ public final class Founder {
      * @param sites in the order of their permanent numbers
      */
     public CompletableFuture<Charter> found(List<String> sites, List<NodeRef> nodes, String catalogRing) {
+        List<NodeCalls.Greeting> witnesses = new ArrayList<>();
         return Async.map(nodes, this::greet)
-                .thenApply(greetings -> existing(greetings).orElseGet(() -> draft(sites, nodes, catalogRing)))
+                .thenApply(greetings -> existing(greetings).orElseGet(() -> {
+                    witnesses.addAll(greetings);
+                    return draft(sites, nodes, catalogRing);
+                }))
                 .thenCompose(charter -> {
                     List<NodeRef> holders = charter.catalogs().stream()
                             .flatMap(it -> it.holders().stream())
@@ -53,7 +57,18 @@ public final class Founder {
                             .toList();
                     // One at a time, so that of two racing foundings the first node lets only one go on.
                     return Async.forEach(holders, 1, node -> peers.call(node, NodeCalls.FOUND, charter, timeout))
-                            .thenApply(told -> store.charters().adopt(charter));
+                            .thenCompose(told -> {
+                                store.charters().adopt(charter);
+                                return Async.map(
+                                        witnesses.stream()
+                                                .filter(it -> holders.stream()
+                                                        .anyMatch(node -> node.name()
+                                                                .equals(it.node()
+                                                                        .name())))
+                                                .toList(),
+                                        this::tellWitness);
+                            })
+                            .thenApply(told -> store.charters().known().orElseThrow());
                 })
                 .thenCompose(charter ->
                         untilDone(() -> store.directory().recordNodes(nodes)).thenApply(recorded -> charter));
@@ -98,6 +113,11 @@ public final class Founder {
                                     group -> untilDone(() -> store.directory().offer(group))))
                             .thenApply(offered -> groups.stream().map(Group::id).toList());
                 }));
+    }
+
+    /** A node that does not hear it only waits out a lease which nobody holds. */
+    private CompletableFuture<Void> tellWitness(NodeCalls.Greeting greeting) {
+        return Async.bestEffort(peers.call(greeting.node(), NodeCalls.WITNESSED, greeting.start(), timeout));
     }
 
     private CompletableFuture<NodeCalls.Greeting> greet(NodeRef node) {

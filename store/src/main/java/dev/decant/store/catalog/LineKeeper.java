@@ -53,6 +53,7 @@ public final class LineKeeper {
                         (site, read) ->
                                 keeper.look((snapshot, now, longAgo) -> keeper.read(snapshot, read, now, longAgo)));
         keeper.sweepLater();
+        LineWatchers.serve(replica, ports.loop());
     }
 
     private CompletableFuture<Lines.Page> look(Reader reader) {

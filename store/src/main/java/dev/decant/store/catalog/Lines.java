@@ -8,6 +8,7 @@ import dev.decant.store.call.Call;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.Tag;
 import dev.decant.store.port.Network;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,6 +20,10 @@ import java.util.Optional;
 public final class Lines {
     static final Call<Read, Page> READ =
             new Call<>(40, "read-lines", Call.Callee.VOTER, Network.Lane.CLIENT, Read.class, Page.class);
+    /** Answers once one of the partitions has changed, or its patience has run out. */
+    static final Call<Watch, Changed> WATCH =
+            new Call<>(41, "watch-lines", Call.Callee.VOTER, Network.Lane.STREAM, Watch.class, Changed.class);
+
     static final long FOR_EVER = Long.MAX_VALUE;
 
     private static final long VALUE_TAG = 1;
@@ -40,6 +45,16 @@ public final class Lines {
      * @param next the first key that it says nothing of, if it ended early
      */
     record Page(@Tag(1) List<Row> rows, @Tag(2) Optional<Key> next) {}
+
+    /** The partitions go by their hashes. The run and the count are those of the last answer. */
+    record Watch(
+            @Tag(1) List<Long> hashes,
+            @Tag(2) long run,
+            @Tag(3) long count,
+            @Tag(4) Duration patience) {}
+
+    record Changed(
+            @Tag(1) long run, @Tag(2) long count, @Tag(3) List<Long> hashes) {}
 
     private Lines() {}
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** One of a node's replicas, and what the node tells it of the cluster. */
@@ -19,16 +20,24 @@ final class HostedReplica implements Roster {
     private final Holder self;
     private final StoreClient store;
     private final SiteLease lease;
+    private final BooleanSupplier hasSeenFounding;
     private final Replica replica;
     private Group group;
     private OptionalLong runToldToGoOn = OptionalLong.empty();
     private boolean isNextRunTold;
 
-    HostedReplica(Holder self, Group group, StoreClient store, SiteLease lease, Function<Roster, Replica> make) {
+    HostedReplica(
+            Holder self,
+            Group group,
+            StoreClient store,
+            SiteLease lease,
+            BooleanSupplier hasSeenFounding,
+            Function<Roster, Replica> make) {
         this.self = self;
         this.group = group;
         this.store = store;
         this.lease = lease;
+        this.hasSeenFounding = hasSeenFounding;
         this.replica = make.apply(this);
     }
 
@@ -96,7 +105,10 @@ final class HostedReplica implements Roster {
     @Override
     public Duration shutAfterDoubt() {
         Duration longest = store.access().lease();
-        return group.id() == charter().catalogOf(self.site()) ? longest.plus(longest.dividedBy(5)) : Duration.ZERO;
+        boolean mayHaveForgotten = !hasSeenFounding.getAsBoolean() || replica.hasRunBefore();
+        return mayHaveForgotten && group.id() == charter().catalogOf(self.site())
+                ? longest.plus(longest.dividedBy(5))
+                : Duration.ZERO;
     }
 
     private Charter charter() {

@@ -48,6 +48,7 @@ public final class StoreNode implements Network.Service {
     private String unlearnt = "its first look at the catalog";
     private long lastHurried;
     private boolean wasToldToGoOn;
+    private boolean hasSeenFounding;
 
     /** @throws IllegalArgumentException if the data folder is another node's or another cluster's */
     public StoreNode(NodePorts ports, NodeRef self, StoreAccess access, StoreLimits limits) {
@@ -69,12 +70,17 @@ public final class StoreNode implements Network.Service {
                 ports.events(),
                 () -> lease.holds() ? access.lease().dividedBy(3) : limits.retryAfter(),
                 lease::renew);
+        NodeCalls.Start start = new NodeCalls.Start(ports.loop().random().nextLong());
         Handlers own = new Handlers();
         this.dispatcher = new Dispatcher(self, store.charters(), own, this::find, ports.events());
         own.on(
                 NodeCalls.GREET,
                 (site, nothing) -> CompletableFuture.completedFuture(
-                        new NodeCalls.Greeting(self, store.charters().known(), lease.isSure())));
+                        new NodeCalls.Greeting(self, store.charters().known(), lease.isSure(), start)));
+        own.on(NodeCalls.WITNESSED, (site, greeted) -> {
+            hasSeenFounding |= greeted.equals(start);
+            return CompletableFuture.completedFuture(Call.NOTHING);
+        });
         own.on(NodeCalls.REPORT, (site, nothing) -> CompletableFuture.completedFuture(report()));
         own.on(NodeCalls.FOUND, (site, charter) -> found(charter).thenApply(done -> Call.NOTHING));
         own.on(NodeCalls.FENCE, (site, fence) -> fence(fence).thenApply(done -> Call.NOTHING));
@@ -207,6 +213,7 @@ public final class StoreNode implements Network.Service {
                         store.directory().remember(group),
                         store,
                         lease,
+                        () -> hasSeenFounding,
                         roster -> new Replica(new ReplicaContext(
                                 holder, ports, store.limits(), store.quorums(), roster, transfers, this::equip)));
                 hosted.put(holder.id(), added);

@@ -66,6 +66,11 @@ public interface StoreLimits {
         return Duration.ofDays(2);
     }
 
+    /** How long a poll of the catalog goes without a read, while no replica tells of a change. */
+    default Duration pollsLast() {
+        return Duration.ofSeconds(20);
+    }
+
     /** A replica reads, or fetches, at most this many keys in one go. */
     default int keysAtOnce() {
         return 1024;

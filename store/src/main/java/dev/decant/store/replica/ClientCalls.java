@@ -27,15 +27,19 @@ final class ClientCalls {
         this.core = core;
     }
 
-    void serve(Handlers handlers, Coverage coverage) {
+    /** @param onBarrier hears of each call that may belong to a barrier */
+    void serve(Handlers handlers, Coverage coverage, Runnable onBarrier) {
         handlers.on(ReplicaCalls.READ, (site, read) -> read(read));
         handlers.on(ReplicaCalls.SCAN, (site, scan) -> scan(scan));
         handlers.on(ReplicaCalls.WRITE, (site, write) -> write(write));
-        handlers.on(ReplicaCalls.MARKS, (site, ask) -> CompletableFuture.completedFuture(marks(ask.shards())));
-        handlers.on(
-                ReplicaCalls.COVER,
-                (site, cover) ->
-                        coverage.await(cover.vector(), cover.patience()).thenApply(done -> marks(cover.shards())));
+        handlers.on(ReplicaCalls.MARKS, (site, ask) -> {
+            onBarrier.run();
+            return CompletableFuture.completedFuture(marks(ask.shards()));
+        });
+        handlers.on(ReplicaCalls.COVER, (site, cover) -> {
+            onBarrier.run();
+            return coverage.await(cover.vector(), cover.patience()).thenApply(done -> marks(cover.shards()));
+        });
     }
 
     private ReplicaCalls.Marks marks(List<Shard> shards) {

@@ -220,8 +220,12 @@ final class Commit {
         return changed == null ? new Layout.LogState(state.vector().at(log), state.logBytes(log)) : changed;
     }
 
-    boolean hasRowsFromAfar() {
-        return entries.keySet().stream().anyMatch(it -> it.origin == Origin.AFAR);
+    boolean hasLogged(Origin origin) {
+        return entries.keySet().stream().anyMatch(it -> it.origin == origin);
+    }
+
+    List<Key> loggedKeys() {
+        return entries.values().stream().flatMap(it -> it.keySet().stream()).toList();
     }
 
     /** Gives the entries their positions. Nothing may be changed after it. */

@@ -10,7 +10,6 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -243,11 +242,14 @@ final class Join {
     }
 
     private CompletableFuture<Void> stayShut() {
-        Duration time = isInDoubt() ? core.roster().shutAfterDoubt() : Duration.ZERO;
-        if (time.isZero() || !Safeguard.CATALOG_STAYS_SHUT.holds()) {
+        if (!isInDoubt() || !Safeguard.CATALOG_STAYS_SHUT.holds()) {
             return Async.done();
         }
         waitingFor = () -> "it waits until every lease that it may have forgotten has run out";
-        return Async.sleep(core.loop(), time);
+        long began = core.nanos();
+        return Async.repeatWhile(
+                () -> core.isOpen()
+                        && core.nanos() - began < core.roster().shutAfterDoubt().toNanos(),
+                () -> Async.sleep(core.loop(), core.limits().retryAfter()));
     }
 }

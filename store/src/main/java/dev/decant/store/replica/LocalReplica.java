@@ -2,6 +2,7 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.store.call.Handlers;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * One run of a replica, from the opening of its disk to the closing, as the other parts of its node see it. All that it
@@ -53,6 +55,9 @@ public interface LocalReplica {
 
     /** Done once its vector covers what the other's was at some moment after this call. */
     CompletableFuture<Void> follow(Holder other);
+
+    /** Tells the listener, after each sync, which keys that has logged. */
+    void onLogged(Consumer<List<Key>> listener);
 
     /** The caller closes it. */
     CompletableFuture<ReplicaSnapshot> snapshot();

@@ -55,13 +55,15 @@ final class PeerCalls {
      * @param gather how long the sender lets entries gather, unless they fill a page
      * @param silence after this long without a batch it sends an empty one
      * @param bare whether to leave out all documents
+     * @param lazy whether all that is likely to have come by another way, and that no barrier waits for, may wait out the silence
      */
     record Pull(
             @Tag(1) long stream,
             @Tag(2) LogVector has,
             @Tag(3) Duration gather,
             @Tag(4) Duration silence,
-            @Tag(5) boolean bare) {}
+            @Tag(5) boolean bare,
+            @Tag(6) boolean lazy) {}
 
     /**
      * @param number of the batch in its stream, from 0

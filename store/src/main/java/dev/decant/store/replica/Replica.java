@@ -32,6 +32,7 @@ public final class Replica {
     private boolean isStopped;
     private int failures;
     private int failedClones;
+    private long runs;
 
     public Replica(ReplicaContext context) {
         this.context = context;
@@ -54,6 +55,11 @@ public final class Replica {
     /** The run that is open, if there is one. */
     public Optional<LocalReplica> current() {
         return Optional.ofNullable(opening == null ? null : opening.shown);
+    }
+
+    /** Whether this process has had an earlier run of it, whose disk may be gone. */
+    public boolean hasRunBefore() {
+        return runs > 1;
     }
 
     /** Empty while it votes, once it has the shards that it missed. Otherwise what it lacks, in words for an operator. */
@@ -193,6 +199,7 @@ public final class Replica {
             guarded.requireOpen();
             Run fresh = new Run(Core.of(context, guarded, state));
             run = fresh;
+            runs++;
             return fresh.open().thenRun(() -> {
                 guarded.requireOpen();
                 context.onRun().accept(fresh);

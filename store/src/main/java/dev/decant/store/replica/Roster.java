@@ -33,7 +33,8 @@ public interface Roster {
 
     /**
      * How long a replica waits before it votes, after a join beside one that did not vote: a lease for a site's own catalog,
-     * which may have lost a server's registration, and otherwise zero.
+     * which may have lost a server's registration, and otherwise zero. It becomes zero too once the replica is known to be in the first
+     * run that it has ever had.
      */
     Duration shutAfterDoubt();
 }

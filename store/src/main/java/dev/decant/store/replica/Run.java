@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One opening of a replica's disk. It wires the parts together, and is what the rest of the node sees of them. */
 final class Run implements LocalReplica {
@@ -41,7 +43,8 @@ final class Run implements LocalReplica {
         loader = new Loader(core);
         links = new Links(core);
         follower = new Follower(core, links, coverage);
-        subscriptions = new Subscriptions(core, links, follower, this::heardNeighbour, this::tellNeighbours);
+        subscriptions = new Subscriptions(
+                core, links, follower, this::heardNeighbour, this::tellNeighbours, () -> voice().voting());
         fills = new MissedFills(core, links, loader, this, () -> !subscriptions.hearsAllNeighbours());
         sender = new StreamSender(
                 core,
@@ -51,15 +54,15 @@ final class Run implements LocalReplica {
         backstop = new Backstop(core, links, coverage);
         vote = new Vote(core, () -> new Join(core, links, follower, fills, this::voice));
 
-        new ClientCalls(core, fills).serve(handlers, coverage);
+        new ClientCalls(core, fills).serve(handlers, coverage, sender::beEager);
         new PeerAnswers(core).serve(handlers);
         new CloneSource(core).serve(handlers);
         backstop.serve(handlers);
         sender.serve(handlers);
         vote.serve(handlers);
         core.queue().afterEachSync(commit -> {
+            sender.synced(commit, coverage.isAwaited());
             coverage.vectorHasGrown();
-            sender.synced(commit);
             trimmer.logHasGrown();
         });
     }
@@ -173,6 +176,11 @@ final class Run implements LocalReplica {
     @Override
     public CompletableFuture<Void> follow(Holder other) {
         return follower.catchUp(other).thenAccept(answer -> {});
+    }
+
+    @Override
+    public void onLogged(Consumer<List<Key>> listener) {
+        core.queue().afterEachSync(commit -> listener.accept(commit.loggedKeys()));
     }
 
     @Override

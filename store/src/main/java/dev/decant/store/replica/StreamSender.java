@@ -31,7 +31,10 @@ final class StreamSender {
     private final Supplier<PeerCalls.Standing> standing;
     private final Map<Long, Cursor> cursors = new LinkedHashMap<>(16, 0.75f, true);
 
+    private long eagerUntil;
+
     StreamSender(Core core, Supplier<PeerCalls.Standing> standing) {
+        this.eagerUntil = core.nanos();
         this.core = core;
         this.standing = standing;
     }
@@ -51,8 +54,18 @@ final class StreamSender {
     }
 
     /** Rows from another site go on to the neighbours at once, or reads here would meet two versions, and write back. */
-    void synced(Commit commit) {
-        wake(commit.hasRowsFromAfar());
+    void synced(Commit commit, boolean isAwaited) {
+        boolean isEager = isAwaited || core.nanos() - eagerUntil < 0;
+        boolean hasOriginals = commit.hasLogged(Origin.ORIGINAL);
+        cursors.values().forEach(it -> it.isWanted |= isEager || (hasOriginals && core.isFar(it.site)));
+        wake(commit.hasLogged(Origin.AFAR));
+    }
+
+    /** A barrier waits for vectors. Lazy streams pass on this one, and those that the neighbours are about to send. */
+    void beEager() {
+        eagerUntil = core.nanos() + 4 * core.limits().nearBatchEvery().toNanos();
+        cursors.values().forEach(it -> it.isWanted = true);
+        wake(false);
     }
 
     void wake(boolean hurryNeighbours) {
@@ -94,6 +107,9 @@ final class StreamSender {
         long batches;
         long sentAt;
         boolean isDue = true;
+        /** Whether a lazy stream has news that cannot wait. */
+        boolean isWanted;
+
         boolean isReading;
         boolean isGathering;
         boolean isSilenceTimed;
@@ -142,11 +158,12 @@ final class StreamSender {
         }
 
         boolean hasNews() {
-            return !sent.covers(core.state().vector());
+            return (isWanted || !latest.lazy()) && !sent.covers(core.state().vector());
         }
 
         void send() {
             isDue = false;
+            isWanted = false;
             isReading = true;
             read(sent, site, latest.bare()).whenComplete((batch, failure) -> {
                 isReading = false;

@@ -25,6 +25,9 @@ final class Subscription {
         /** Whether documents from that site are likely to come by another replica's stream. */
         boolean isBare(String site);
 
+        /** See {@link PeerCalls.Pull}. */
+        boolean isLazy();
+
         void heard(Answer<Pulled> answer);
 
         /** A subscription has begun or ceased to flow, or its sender hears other sites than before. */
@@ -164,7 +167,7 @@ final class Subscription {
                 }
                 silence = spread(core.limits().streamSilence());
                 PeerCalls.Pull pull = new PeerCalls.Pull(
-                        id, core.state().vector(), spread(leastGather()), silence, owner.isBare(site));
+                        id, core.state().vector(), spread(leastGather()), silence, owner.isBare(site), owner.isLazy());
                 pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail);
             }
         }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -28,6 +29,7 @@ final class Subscriptions implements Subscription.Owner {
     private final Map<ReplicaId, Subscription> near = new TreeMap<>();
     private final Map<String, Subscription> far = new TreeMap<>();
     private final Runnable onHearing;
+    private final BooleanSupplier isVoting;
     private List<String> hears = List.of();
 
     private boolean isReviewDue;
@@ -38,7 +40,9 @@ final class Subscriptions implements Subscription.Owner {
             Links links,
             Follower follower,
             Consumer<Answer<PeerCalls.Pulled>> onNeighboursBatch,
-            Runnable onHearing) {
+            Runnable onHearing,
+            BooleanSupplier isVoting) {
+        this.isVoting = isVoting;
         this.onHearing = onHearing;
         this.core = core;
         this.links = links;
@@ -116,6 +120,12 @@ final class Subscriptions implements Subscription.Owner {
     @Override
     public boolean isBare(String site) {
         return core.isFar(site) && isAnyAhead(site, Subscription::flows) && !hears.contains(site);
+    }
+
+    /** The shared catalog is never quite at rest, and each write to it would echo between all of its replicas. */
+    @Override
+    public boolean isLazy() {
+        return core.state().group() == Group.CATALOG && isVoting.getAsBoolean() && hearsAllNeighbours();
     }
 
     @Override
