@@ -6,13 +6,16 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.Disks;
+import dev.decant.store.port.Remains;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /** One machine's disk, through all the runs of its node. */
@@ -40,6 +43,8 @@ public final class Drive {
         public static final Copy EMPTY = new Copy(Optional.empty(), Map.of());
     }
 
+    private record Aside(ReplicaId replica, DiskImage image) {}
+
     private static final long SYNC_NANOS = 500_000;
     private static final long BYTES = 1L << 40;
 
@@ -48,6 +53,7 @@ public final class Drive {
     private final String name;
     private final Map<ReplicaId, Folder> folders = new TreeMap<>();
     private final Deque<byte[]> unsyncedNotes = new ArrayDeque<>();
+    private final List<Aside> aside = new ArrayList<>();
     private Optional<byte[]> note = Optional.empty();
     private boolean isFull;
     private long freeBytes = BYTES;
@@ -61,6 +67,11 @@ public final class Drive {
 
     public List<Folder> folders() {
         return List.copyOf(folders.values());
+    }
+
+    /** The folders that were set aside, and are not deleted yet. */
+    public int foldersAside() {
+        return aside.size();
     }
 
     public boolean isFull() {
@@ -90,6 +101,7 @@ public final class Drive {
     /** Only while no process runs on it. The proofs stay, unless the machine is also rebooted. */
     public void putBack(Copy copy) {
         note = copy.note;
+        aside.clear();
         for (Folder folder : folders.values()) {
             folder.isDamaged = false;
             folder.replace(copy.folders.getOrDefault(folder.replica(), DiskImage.EMPTY));
@@ -165,7 +177,32 @@ public final class Drive {
 
         @Override
         public CompletableFuture<Void> setAside(ReplicaId replica) {
-            return delete(replica);
+            return soon().thenRun(() -> Optional.ofNullable(folders.get(replica))
+                    .map(this::closed)
+                    .ifPresent(folder -> {
+                        aside.add(new Aside(replica, folder.readable));
+                        folder.clear();
+                    }));
+        }
+
+        @Override
+        public CompletableFuture<Optional<Remains>> remainsOf(long cluster, ReplicaId replica) {
+            return soon().thenApply(ready -> aside.stream()
+                    .filter(it -> it.replica.equals(replica))
+                    .findFirst()
+                    .map(found -> new Remains() {
+                        @Override
+                        public void scan(
+                                Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+                            workers.expectOffTheLoop();
+                            found.image.scan(column, from, to, visitor);
+                        }
+
+                        @Override
+                        public CompletableFuture<Void> delete() {
+                            return soon().thenRun(() -> aside.remove(found));
+                        }
+                    }));
         }
 
         /** The node does this of its own will, so the watcher hears of no fault that would excuse it. */

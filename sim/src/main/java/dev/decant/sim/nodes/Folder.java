@@ -27,6 +27,10 @@ public final class Folder {
     SimulatedDisk opening;
 
     boolean isDamaged;
+
+    /** What can be read of it once it has been set aside. */
+    DiskImage readable = DiskImage.EMPTY;
+
     private final ReplicaId replica;
     private final Drive drive;
     private final Map<Shard, ShardState> states = new HashMap<>();
@@ -51,9 +55,17 @@ public final class Folder {
         return image;
     }
 
+    /** As {@link #damage}, but its files can still be read one by one. */
+    public void rot(boolean isNoticed) {
+        DiskImage left = isDamaged ? readable : image;
+        damage(isNoticed);
+        readable = left;
+    }
+
     /** Nothing can be read of it any more. The process may notice at once, or only with its next call. */
     public void damage(boolean isNoticed) {
         isDamaged = true;
+        readable = DiskImage.EMPTY;
         replace(DiskImage.EMPTY);
         if (opening != null && isNoticed) {
             opening.notice();
@@ -109,6 +121,7 @@ public final class Folder {
         states.clear();
         proof = null;
         isDamaged = false;
+        readable = DiskImage.EMPTY;
         drive.watcher.thrownAway(this, before);
     }
 

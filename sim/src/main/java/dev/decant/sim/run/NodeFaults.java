@@ -139,7 +139,11 @@ final class NodeFaults {
                     .note(
                             node,
                             () -> "has " + WireCall.briefGroup(folder.replica().group()) + " DAMAGED");
-            folder.damage(random.chance(0.5));
+            if (random.chance(0.5)) {
+                folder.rot(random.chance(0.5));
+            } else {
+                folder.damage(random.chance(0.5));
+            }
         }
     }
 

@@ -62,6 +62,7 @@ final class NodeCommands {
                 case "kill" -> node.kill();
                 case "power-off" -> node.cutPower();
                 case "empty" -> node.empty();
+                case "rot" -> node.drive().folders().forEach(it -> it.rot(true));
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);
                 case "crowd" -> node.drive().setCrowded(true);

@@ -36,6 +36,8 @@ final class Database {
         void on(RocksDB rocks) throws RocksDBException, IOException;
     }
 
+    static final int OWN_COLUMN = 0;
+
     private final Path folder;
     private final DiskProfile profile;
     private final DBOptions options;
@@ -81,7 +83,7 @@ final class Database {
 
     /** The column that the disk keeps for itself. */
     ColumnFamilyHandle own() {
-        return handles.get(0);
+        return handles.get(OWN_COLUMN);
     }
 
     List<ColumnFamilyHandle> handles() {
@@ -89,12 +91,16 @@ final class Database {
     }
 
     ColumnFamilyHandle handle(Column column) {
-        return handles.get(
-                switch (column) {
-                    case ROWS -> 1;
-                    case LOG -> 2;
-                    case STATE -> 3;
-                });
+        return handles.get(numberOf(column));
+    }
+
+    /** RocksDB numbers the columns in the order in which they were made, and its files have those numbers. */
+    static int numberOf(Column column) {
+        return switch (column) {
+            case ROWS -> 1;
+            case LOG -> 2;
+            case STATE -> 3;
+        };
     }
 
     /** From any thread. */

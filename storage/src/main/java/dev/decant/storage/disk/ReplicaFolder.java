@@ -13,7 +13,7 @@ import org.rocksdb.WriteOptions;
 
 /** Opens the database in a replica's folder, and leaves the note in its proof only if nothing has been lost. */
 record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
-    private static final byte[] OWNER = "owner".getBytes(UTF_8);
+    static final byte[] OWNER = "owner".getBytes(UTF_8);
     private static final String OPENING = "opening";
 
     /** Without an identity beside it, it says that the folder was still being made, and holds nothing. */

@@ -1,16 +1,21 @@
 package dev.decant.storage.disk;
 
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.Disks;
+import dev.decant.store.port.Remains;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -29,6 +34,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
     static final String ASIDE = "aside";
 
     private static final String DELETED = "deleted";
+    private static final String ASIDE = "aside";
 
     private final Path folder;
     private final Proofs proofs;
@@ -152,6 +158,43 @@ public final class RocksDisks implements Disks, AutoCloseable {
                     return true;
                 })
                 .thenAccept(deleted -> {});
+    }
+
+    /** What belongs to another cluster is left as it is. */
+    @Override
+    public CompletableFuture<Optional<Remains>> remainsOf(long cluster, ReplicaId replica) {
+        return inTurn(ASIDE, () -> {
+                    Identity identity = Identity.ofReplica(cluster, replica);
+                    for (String name : new TreeSet<>(Folders.names(folder.resolve(ASIDE)))) {
+                        Path path = folder.resolve(ASIDE).resolve(name);
+                        if (name.startsWith(replica + ".")
+                                && CheckedFile.read(path.resolve(Identity.FILE)).stream()
+                                        .allMatch(it -> Arrays.equals(it, identity.bytes()))) {
+                            RocksRemains remains = new RocksRemains(path, () -> deleteRemains(path));
+                            if (remains.mayBelongTo(identity)) {
+                                return Optional.<Remains>of(remains);
+                            }
+                        }
+                    }
+                    return Optional.<Remains>empty();
+                })
+                .exceptionally(RocksDisks::forNow);
+    }
+
+    /** All of it has been carried, so it does no harm if a kill leaves a part. */
+    private CompletableFuture<Void> deleteRemains(Path path) {
+        return inTurn(ASIDE, () -> {
+                    Folders.deleteAll(path);
+                    return true;
+                })
+                .thenAccept(deleted -> {})
+                .exceptionally(RocksDisks::forNow);
+    }
+
+    /** No failure of a folder that was set aside is one of its replica. */
+    private static <T> T forNow(Throwable failure) {
+        throw new Unavailable(
+                "a folder in " + ASIDE + "/: " + Async.cause(failure).getMessage(), Async.cause(failure));
     }
 
     private Path moveInto(String name, ReplicaId replica) throws IOException {

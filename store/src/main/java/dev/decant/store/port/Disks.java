@@ -30,6 +30,9 @@ public interface Disks {
     /** Renames a closed folder, and drops its proof, so that the next opening is empty. Its files are kept. */
     CompletableFuture<Void> setAside(ReplicaId replica);
 
+    /** One of the folders that were set aside for the replica, if any is left. It fails only with {@code Unavailable}. */
+    CompletableFuture<Optional<Remains>> remainsOf(long cluster, ReplicaId replica);
+
     /** Deletes a closed folder, for good. */
     CompletableFuture<Void> delete(ReplicaId replica);
 

@@ -215,6 +215,10 @@ final class Layout {
                 .array();
     }
 
+    static long logOfChunk(byte[] chunkKey) {
+        return ByteBuffer.wrap(chunkKey).getLong(1);
+    }
+
     static byte[] indexKey(Shard shard, long log, long position) {
         return shardKey(INDEX, shard, 2).putLong(log).putLong(position).array();
     }

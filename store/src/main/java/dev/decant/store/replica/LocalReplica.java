@@ -26,6 +26,8 @@ public interface LocalReplica {
     /** Rows of one shard, in key order. */
     record Piece(Shard shard, List<Row> rows) {}
 
+    long cluster();
+
     Holder self();
 
     Handlers handlers();
@@ -40,6 +42,9 @@ public interface LocalReplica {
 
     /** All that it has heard of and not purged, in order. */
     List<ShardRecord> shards();
+
+    /** The same, with those that it has purged. */
+    List<ShardRecord> allShards();
 
     /** The positions of the shard's last entries, trimmed or not. Nothing is logged for it beyond a vector that covers them. */
     LogVector lastLogged(Shard shard);

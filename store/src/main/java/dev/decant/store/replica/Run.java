@@ -116,6 +116,11 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public long cluster() {
+        return core.roster().cluster();
+    }
+
+    @Override
     public Holder self() {
         return core.self();
     }
@@ -148,6 +153,11 @@ final class Run implements LocalReplica {
     @Override
     public List<ShardRecord> shards() {
         return core.state().shards(it -> it.state() != ShardState.PURGED);
+    }
+
+    @Override
+    public List<ShardRecord> allShards() {
+        return core.state().shards(it -> true);
     }
 
     @Override

@@ -198,7 +198,7 @@ public final class TransferCalls {
 
     /**
      * For the shards that are sealed, or have logged anything beyond the vector. If the replica is in another run by now, for
-     * all. Purged shards are left out.
+     * all. Purged shards are left out, unless a folder that was set aside still has rows of them.
      *
      * @param after the last shard of the page before
      */

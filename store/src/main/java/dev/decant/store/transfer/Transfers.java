@@ -75,13 +75,17 @@ public final class Transfers implements ShardCopier {
         PieceSender sender = new PieceSender(bench, deliveries);
         PieceReceiver receiver = new PieceReceiver(bench);
         Carrier carrier = new Carrier(bench, receiver);
+        Salvage salvage = new Salvage(bench);
         ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
         desk.on(TransferCalls.SEND, sender::send);
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
         desk.on(TransferCalls.VERIFY, receiver::verify);
         desk.on(TransferCalls.REOPEN, (open, wanted) -> receiver.reopen(open));
         desk.on(TransferCalls.CARRY, carrier::carry);
-        desk.on(TransferCalls.PURGE, carrier::purge);
+        desk.on(TransferCalls.PURGE, (purge, wanted) -> {
+            salvage.purgeIsOrdered(purge);
+            return carrier.purge(purge, wanted);
+        });
         // Clients wait for it.
         desk.on(
                 TransferCalls.RESTORE,
@@ -116,7 +120,8 @@ public final class Transfers implements ShardCopier {
                 ask -> new ReplicaCalls.Marks(
                         run.vector(), ask.shards().stream().map(run::shard).toList()));
         handlers.on(TransferCalls.SIZES, (site, ask) -> sizesOf(run, ask.shards()));
-        answer(handlers, TransferCalls.INVENTORY, ask -> inventory(run, ask));
+        answer(handlers, TransferCalls.INVENTORY, ask -> inventory(run, salvage.unclaimed(), ask));
+        salvage.start();
     }
 
     @Override
@@ -134,17 +139,19 @@ public final class Transfers implements ShardCopier {
         handlers.on(call, (site, request) -> CompletableFuture.completedFuture(atOnce.apply(request)));
     }
 
-    private static Inventory inventory(LocalReplica run, AskInventory ask) {
+    private static Inventory inventory(LocalReplica run, Set<Shard> unclaimed, AskInventory ask) {
         boolean isSameRun = ask.run() == run.voice().run();
-        List<Held> held = run.shards().stream()
-                .filter(it -> it.state() != ShardState.PURGED)
-                .filter(it -> ask.after().isEmpty()
-                        || it.shard().compareTo(ask.after().get()) > 0)
-                .filter(it ->
-                        !isSameRun || it.state().isSealed() || !ask.since().covers(run.lastLogged(it.shard())))
-                .limit(SHARDS_PER_PAGE)
-                .map(it -> new Held(it.shard(), it.state(), it.table()))
-                .toList();
+        List<Held> held = (unclaimed.isEmpty() ? run.shards() : run.allShards())
+                .stream()
+                        .filter(it -> it.state() != ShardState.PURGED || unclaimed.contains(it.shard()))
+                        .filter(it -> ask.after().isEmpty()
+                                || it.shard().compareTo(ask.after().get()) > 0)
+                        .filter(it -> !isSameRun
+                                || it.state().isSealed()
+                                || !ask.since().covers(run.lastLogged(it.shard())))
+                        .limit(SHARDS_PER_PAGE)
+                        .map(it -> new Held(it.shard(), it.state(), it.table()))
+                        .toList();
         return new Inventory(run.vector(), held, held.size() == SHARDS_PER_PAGE);
     }
 

@@ -11,6 +11,7 @@ import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.Disks;
+import dev.decant.store.port.Remains;
 import dev.decant.store.port.Workers;
 import java.time.Duration;
 import java.util.Arrays;
@@ -85,6 +86,11 @@ final class MemoryDisk implements Disks, Disk, Workers {
     public CompletableFuture<Void> setAside(ReplicaId replica) {
         setAside++;
         return delete(replica);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Remains>> remainsOf(long cluster, ReplicaId replica) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     @Override

@@ -1,0 +1,127 @@
+package dev.decant.storage.disk;
+
+import static dev.decant.storage.disk.DiskContract.CLUSTER;
+import static dev.decant.storage.disk.DiskContract.REPLICA;
+import static dev.decant.storage.disk.Machine.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.Remains;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Harms a real folder, sets it aside, and reads what is left. */
+class RemainsTest {
+    @TempDir
+    Path folder;
+
+    private Machine machine;
+    private final Map<String, String> written = new TreeMap<>();
+
+    @BeforeEach
+    void write() throws IOException {
+        machine = new Machine(folder, 32 << 20);
+        RocksDisk disk = machine.open();
+        await(disk.write(Rows.putAll(noted("flushed", 500))));
+        disk.database().flush();
+        await(disk.ingest(List.of(disk.stage(noted("ingested", 3000)))));
+        for (Disk.Entry entry : noted("logged", 200)) {
+            await(disk.write(Rows.putAll(List.of(entry))
+                    .put(Disk.Column.STATE, entry.key(), Rows.bytes("no row"))
+                    .delete(Disk.Column.LOG, entry.key())));
+        }
+        await(disk.write(Rows.putAll(noted("spanning", 100))));
+        await(disk.write(new DiskBatch().deleteRange(Disk.Column.LOG, Rows.FIRST, Rows.LAST)));
+        await(disk.close());
+    }
+
+    @AfterEach
+    void stop() {
+        machine.close();
+    }
+
+    @Test
+    void everyRowOutlivesTheFilesThatDescribeTheOthers() throws IOException {
+        for (Path file : machine.files("MANIFEST.*|CURRENT|OPTIONS.*|identity")) {
+            Files.delete(file);
+        }
+        assertThat(rowsOf(setAside())).isEqualTo(written);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".*\\.sst", ".*\\.log"})
+    void aFlippedByteCostsOnlyTheRowsBesideIt(String files) throws IOException {
+        for (Path file : machine.files(files)) {
+            flip(file, (int) Files.size(file) / 3);
+        }
+        Map<String, String> left = rowsOf(setAside());
+        assertThat(written).containsAllEntriesOf(left);
+        assertThat(written.size() - left.size()).isBetween(1, 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void whateverIsHarmedNoRowIsWrong(long seed) throws IOException {
+        Random random = new Random(seed);
+        for (Path file : machine.files(".*\\.(sst|log)")) {
+            int size = (int) Files.size(file);
+            for (int i = 0; i < 3 && size > 0; i++) {
+                flip(file, size - 1 - random.nextInt(random.nextBoolean() ? size : Math.min(size, 2000)));
+            }
+        }
+        Map<String, String> left = rowsOf(setAside());
+        assertThat(left).isNotEmpty();
+        assertThat(written).containsAllEntriesOf(left);
+    }
+
+    @Test
+    void onceDeletedNothingIsLeft() throws IOException {
+        await(setAside().delete());
+        assertThat(await(machine.disks.remainsOf(CLUSTER, REPLICA))).isEmpty();
+        assertThat(Folders.names(machine.data.resolve("aside"))).isEmpty();
+    }
+
+    @Test
+    void anotherClustersFolderIsNotReadEvenWithoutItsName() throws IOException {
+        Files.delete(machine.replica().resolve(Identity.FILE));
+        setAside();
+        assertThat(await(machine.disks.remainsOf(CLUSTER + 1, REPLICA))).isEmpty();
+    }
+
+    private List<Disk.Entry> noted(String prefix, int count) {
+        List<Disk.Entry> entries = Rows.entries(prefix, count);
+        written.putAll(Rows.of(entries));
+        return entries;
+    }
+
+    private Remains setAside() {
+        await(machine.disks.setAside(REPLICA));
+        return await(machine.disks.remainsOf(CLUSTER, REPLICA)).orElseThrow();
+    }
+
+    private static Map<String, String> rowsOf(Remains remains) {
+        List<Disk.Entry> entries = new ArrayList<>();
+        remains.scan(Disk.Column.ROWS, Rows.FIRST, Rows.LAST, (key, value) -> entries.add(new Disk.Entry(key, value)));
+        assertThat(entries).extracting(it -> Rows.text(it.key())).isSorted();
+        return Rows.of(entries);
+    }
+
+    private static void flip(Path file, int at) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[at] ^= 4;
+        Files.write(file, bytes);
+    }
+}

@@ -1,0 +1,108 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.port.Disk.Column;
+import dev.decant.store.port.Remains;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** The intact rows of a folder that was set aside. Any of its rows may be gone, so it has no vector and no lineage. It blocks. */
+public final class RemainsSnapshot implements ReplicaSnapshot {
+    private final Remains remains;
+
+    public RemainsSnapshot(Remains remains) {
+        this.remains = remains;
+    }
+
+    /** The shards that it has a record of, and whether it had purged them. */
+    public Map<Shard, Boolean> purgedByShard() {
+        Map<Shard, Boolean> shards = new TreeMap<>();
+        remains.scan(Column.STATE, Layout.FIRST, Layout.END, (key, value) -> {
+            ReplicaSnapshot.recordIn(key, value)
+                    .ifPresent(it -> shards.merge(it.shard(), it.state() == ShardState.PURGED, Boolean::logicalOr));
+            return true;
+        });
+        return shards;
+    }
+
+    @Override
+    public LogVector vector() {
+        return LogVector.EMPTY;
+    }
+
+    @Override
+    public ShardRecord shard(Shard shard) {
+        return ShardRecord.unknown(shard);
+    }
+
+    @Override
+    public Optional<Row> get(Shard shard, Key key) {
+        return values(Layout.rowKey(shard, key)).stream()
+                .flatMap(value -> row(shard, key, value).stream())
+                .reduce(Row::merge);
+    }
+
+    /** A key may come several times. */
+    @Override
+    public void scan(Shard shard, Key from, long to, Predicate<Row> visitor) {
+        remains.scan(
+                Column.ROWS,
+                Layout.rowKey(shard, from),
+                Layout.rowKey(shard, Key.first(to)),
+                (key, value) ->
+                        row(shard, Layout.keyOf(key), value).map(visitor::test).orElse(true));
+    }
+
+    /** A cell that lies apart may be that of another version, which the row's checksum tells. */
+    private Optional<Row> row(Shard shard, Key key, byte[] value) {
+        if (!Layout.isApart(value)) {
+            return Optional.of(Layout.row(key, value)).filter(Row::isIntact);
+        }
+        return values(Layout.cellKey(shard, key)).stream()
+                .map(cell -> Layout.row(key, value, cell))
+                .filter(row -> row.isIntact() && row.head().equals(Layout.head(key, value)))
+                .findFirst();
+    }
+
+    private List<byte[]> values(byte[] key) {
+        List<byte[]> values = new ArrayList<>(1);
+        remains.scan(Column.ROWS, key, Arrays.copyOf(key, key.length + 1), (same, value) -> values.add(value));
+        return values;
+    }
+
+    /** Of the entries that are left. */
+    @Override
+    public Optional<LoggedKeys> loggedBeyond(Shard shard, LogVector since, int limit) {
+        Set<Key> keys = new TreeSet<>();
+        LogVector[] reached = {since};
+        remains.scan(Column.LOG, Layout.chunkKey(0, 0), Layout.chunkKey(Long.MAX_VALUE, 0), (key, value) -> {
+            LogVector end = LogVector.of(Layout.logOfChunk(key), Layout.lastNumber(key));
+            if (!reached[0].covers(end)) {
+                reached[0] = reached[0].raise(end);
+                LogChunk chunk = Tagged.decode(LogChunk.class, value);
+                if (chunk.shard().equals(shard)) {
+                    chunk.heads().forEach(head -> keys.add(head.key()));
+                }
+            }
+            return keys.size() < limit;
+        });
+        return Optional.of(
+                new LoggedKeys(List.copyOf(keys), Optional.of(reached[0]).filter(it -> keys.size() >= limit)));
+    }
+
+    @Override
+    public void close() {}
+}
