@@ -38,7 +38,9 @@ public record OpsRoutes(ProtocolLoop loop, DocumentWrites writes, BodyParser par
     private CompletableFuture<Reply> batch(ApiCall call) {
         return parser.parse(call.body(), body -> BatchOp.parseAll(call))
                 .thenCompose(ops -> imports.admit(
-                                ops.stream().filter(BatchOp::isWrite).count())
+                                call.grant().actor(),
+                                ops.stream().filter(BatchOp::isWrite).count(),
+                                call.body().length)
                         .thenCompose(admitted ->
                                 call.onRecord(restoresOf(ops), new BatchOpExecutor(loop, writes, call, ops)::run)));
     }

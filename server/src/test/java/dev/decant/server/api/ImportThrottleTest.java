@@ -29,22 +29,40 @@ class ImportThrottleTest {
 
     @Test
     void behindABacklogAnImportIsSpacedOutAndThenRefusedButOtherWritesAreNot() {
-        IntStream.range(0, 8).forEach(batch -> throttle.admit(1_000));
+        IntStream.range(0, 8).forEach(batch -> throttle.admit("import", 1_000, 0));
 
         assertThat(waits).startsWith(Duration.ZERO, Duration.ofSeconds(1)).endsWith(Duration.ofSeconds(7));
-        assertThatThrownBy(() -> throttle.admit(100))
+        assertThatThrownBy(() -> throttle.admit("import", 100, 0))
                 .isInstanceOfSatisfying(
                         Problem.class, it -> assertThat(it.status()).isEqualTo(429));
-        assertThat(throttle.admit(99)).isDone();
+        assertThat(throttle.admit("import", 99, 0)).isDone();
+    }
+
+    @Test
+    void smallBatchesAreSlowedOnlyForTheTokenThatWritesMuch() {
+        IntStream.range(0, 11)
+                .forEach(batch -> assertThat(throttle.admit("import", 99, 0)).isDone());
+
+        assertThat(throttle.admit("import", 99, 0)).isNotDone();
+        assertThat(throttle.admit("shop", 99, 0)).isDone();
+        assertThat(throttle.admit("import", 0, 1 << 20)).isDone();
+    }
+
+    @Test
+    void aFewLargeDocumentsCountByTheirBytes() {
+        assertThat(throttle.admit("import", 8, 8 << 20)).isDone();
+
+        assertThat(throttle.admit("import", 8, 8 << 20)).isNotDone();
+        assertThat(waits).containsExactly(Duration.ofMillis(1048));
     }
 
     @Test
     void anImportIsFreeAgainOnceTheBacklogHasGone() {
-        assertThat(throttle.admit(1_000)).isNotDone();
+        assertThat(throttle.admit("import", 1_000, 0)).isNotDone();
 
         hasBacklog = false;
         now += Duration.ofSeconds(2).toNanos();
 
-        assertThat(throttle.admit(1_000)).isDone();
+        assertThat(throttle.admit("import", 1_000, 0)).isDone();
     }
 }

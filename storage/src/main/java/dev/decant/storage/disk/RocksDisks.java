@@ -34,7 +34,6 @@ public final class RocksDisks implements Disks, AutoCloseable {
     static final String ASIDE = "aside";
 
     private static final String DELETED = "deleted";
-    private static final String ASIDE = "aside";
 
     private final Path folder;
     private final Proofs proofs;
