@@ -142,7 +142,7 @@ final class StorageProcess {
             LOG.atInfo().addKeyValue("waitingFor", report.waitingFor()).log("not-ready");
         }
         int next = report.isReady() ? 0 : looksUnready + 1;
-        loop.after(LOOK_EVERY, () -> look(next));
+        loop.within(LOOK_EVERY, () -> look(next));
     }
 
     private <T> CompletableFuture<T> onLoop(Supplier<T> step) {

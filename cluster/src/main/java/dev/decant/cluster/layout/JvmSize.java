@@ -45,8 +45,9 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
             options.add("-XX:ActiveProcessorCount=" + cores);
         }
         options.add("-XX:+ExitOnOutOfMemoryError");
-        // The JVM's statistics file is memory-mapped, and a write to it can wait for a busy disk inside a pause.
-        options.add("-XX:+PerfDisableSharedMem");
+        // The JVM's statistics wake it 20 times a second, and a write to their file can wait for a busy disk inside a
+        // pause.
+        options.add("-XX:-UsePerfData");
         return options;
     }
 }

@@ -84,7 +84,7 @@ public final class GroupCapacity implements Capacity {
     @Override
     public CompletableFuture<Capacity.Disk> disk(String placement) {
         return MetadataReads.line(
-                        (from, limit) -> store.metadata().read(PlacementRegistry.PARTITION, from, limit), placement)
+                        (from, limit) -> store.metadata().poll(PlacementRegistry.PARTITION, from, limit), placement)
                 .thenApply(row -> row.map(
                                 it -> Placement.of(placement, it.value()).groups())
                         .orElse(List.of()))

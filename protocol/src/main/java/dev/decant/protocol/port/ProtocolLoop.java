@@ -15,6 +15,11 @@ public interface ProtocolLoop extends Executor {
     /** Runs the task on the loop after at least this long. */
     void after(Duration delay, Runnable task);
 
+    /** For routine work. It may run sooner, by up to half of the delay, so that an idle process wakes once for many tasks. */
+    default void within(Duration delay, Runnable task) {
+        after(delay, task);
+    }
+
     /** Runs the task on the loop soon. The only method that other threads may call. */
     @Override
     void execute(Runnable task);

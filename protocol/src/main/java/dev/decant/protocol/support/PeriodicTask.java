@@ -64,7 +64,7 @@ public final class PeriodicTask {
             if (failure != null) {
                 reportIfBug(events, "", failure);
             }
-            loop.after(hurried && failure == null ? Duration.ZERO : rest.get(), () -> {
+            loop.within(hurried && failure == null ? Duration.ZERO : rest.get(), () -> {
                 if (started && rounds == thisRound) {
                     run();
                 }

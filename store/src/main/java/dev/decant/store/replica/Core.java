@@ -78,11 +78,18 @@ record Core(
 
     /** The task is dropped if the run has ended by then. */
     void after(Duration delay, Runnable task) {
-        timers.after(delay, () -> {
-            if (isOpen()) {
-                task.run();
-            }
-        });
+        timers.after(delay, () -> runIfOpen(task));
+    }
+
+    /** See {@link ProtocolLoop#within}. */
+    void within(Duration delay, Runnable task) {
+        timers.within(delay, () -> runIfOpen(task));
+    }
+
+    private void runIfOpen(Runnable task) {
+        if (isOpen()) {
+            task.run();
+        }
     }
 
     CompletableFuture<Snapshot> snapshot() {

@@ -84,7 +84,7 @@ final class Run implements LocalReplica {
     }
 
     private void watchRoster() {
-        core.after(core.limits().streamSilence(), this::watchRoster);
+        core.within(core.limits().streamSilence(), this::watchRoster);
         vote.resignIfReplaced();
         subscriptions.review();
     }

@@ -150,8 +150,10 @@ final class StreamSender {
             }
             if (!isSilenceTimed) {
                 isSilenceTimed = true;
-                core.after(silenceLeft, () -> {
+                long before = batches;
+                core.within(silenceLeft, () -> {
                     isSilenceTimed = false;
+                    isDue |= batches == before && !isReading;
                     advance();
                 });
             }

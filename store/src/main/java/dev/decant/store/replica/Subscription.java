@@ -278,7 +278,7 @@ final class Subscription {
                                 core.limits().probeEvery())
                         .thenRun(() -> beginAnew(source));
             }
-            core.after(Duration.ofNanos(left <= 0 ? usual : Math.min(left, usual)), this::watch);
+            core.within(Duration.ofNanos(left <= 0 ? usual : Math.min(left, usual)), this::watch);
         }
 
         void beginAnew(Holder with) {

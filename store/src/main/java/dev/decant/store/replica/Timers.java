@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /**
  * The timers of one run. A loop cannot cancel one, and some last for hours, so they reach their tasks only through this. A disk
@@ -21,10 +22,18 @@ final class Timers {
     }
 
     void after(Duration delay, Runnable task) {
+        set(loop::after, delay, task);
+    }
+
+    void within(Duration delay, Runnable task) {
+        set(loop::within, delay, task);
+    }
+
+    private void set(BiConsumer<Duration, Runnable> timer, Duration delay, Runnable task) {
         if (!hasEnded) {
             long number = count++;
             tasks.put(number, task);
-            loop.after(delay, () -> Optional.ofNullable(tasks.remove(number)).ifPresent(Runnable::run));
+            timer.accept(delay, () -> Optional.ofNullable(tasks.remove(number)).ifPresent(Runnable::run));
         }
     }
 

@@ -17,16 +17,21 @@ import java.util.random.RandomGeneratorFactory;
 
 /** One thread for clients' sockets, the protocol and the storage nodes' sockets, so a request never changes threads. */
 public final class NettyLoop implements ProtocolLoop, AutoCloseable {
+    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final NioEventLoopGroup group = new NioEventLoopGroup(1, new DefaultThreadFactory("loop", true));
     private final EventLoop thread = group.next();
     private final RandomGenerator random;
     private final Clock wall;
+    /** Random, or all processes of a machine would wake at once. */
+    private final long phase;
 
     public NettyLoop(Clock wall) {
         this.wall = wall;
         byte[] seed = new byte[32];
         new SecureRandom().nextBytes(seed);
         this.random = RandomGeneratorFactory.of("L64X128MixRandom").create(seed);
+        this.phase = random.nextLong(TICK_NANOS);
     }
 
     /** For those who bring sockets. */
@@ -59,6 +64,13 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
     @Override
     public void after(Duration delay, Runnable task) {
         thread.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void within(Duration delay, Runnable task) {
+        long nanos = delay.toNanos();
+        long early = Math.floorMod(nanos() + nanos - phase, TICK_NANOS);
+        thread.schedule(task, early <= nanos / 2 && nanos >= TICK_NANOS ? nanos - early : nanos, TimeUnit.NANOSECONDS);
     }
 
     @Override
