@@ -1,8 +1,8 @@
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring
 // Under writes, a node that has rebooted votes within 10 s, and it and its neighbours have read less than a tenth of its data by then. It then loses its
-// disk, and is rebuilt. Each time it must serve what only it and a dead neighbour had. GB=10 makes the table larger. It needs DECANT_STORE=own.
+// disk, and is rebuilt. Each time it must serve what only it and a dead neighbour had. GB=10 makes the table larger.
 'use strict';
-const {fs, of, sleep, must, range, now, say, noise, table, write, kill, isCassandra, reboot, start, probe, promise} = require('../lib');
+const {fs, of, sleep, range, now, say, noise, table, write, kill, reboot, start, probe, promise} = require('../lib');
 const {missing} = require('../lib-returning-node');
 
 const bytesRead = p => Number(fs.readFileSync(`/proc/${now(p).pid}/io`, 'utf8').match(/rchar: (\d+)/)[1]);
@@ -10,7 +10,6 @@ const readBy = nodes => nodes.map(bytesRead).reduce((sum, it) => sum + it);
 
 probe('a-return-costs-what-was-missed', async () => {
   const [first, second, third] = of('storage'), path = await table('large', 'hot', 16), bytes = (process.env.GB ?? 1) * 1e9;
-  must(!isCassandra(first), 'it needs DECANT_STORE=own');
   await write(path, 'put', range(bytes / 4000).map(i => `k${i}`), () => ({v: noise(4000)}), 200);
   say('loaded');
   await sleep(30); // Compactions read too.
