@@ -72,10 +72,10 @@ groups:
           summary: "Ring {{ $labels.ring }} in {{ $labels.site }} stays one failure from an outage: a node is down, or still catching up."
 
       - alert: DecantReplicaSetAside
-        expr: max by (site, node) (decant_node_files_set_aside) > 0
+        expr: max by (site, node) (max_over_time(decant_node_files_set_aside[1h])) > 0 or sum by (site) (increase(decant_events_total{event="replica-set-aside"}[1h])) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "Storage node {{ $labels.node }} found a replica damaged, and rebuilds it. Check its disk, and empty aside/ once the node is up."
+          summary: "A storage node in {{ $labels.site }} has found a replica damaged, and rebuilds it. Check the disk of the node that logged replica-set-aside."
 
       - alert: DecantShardLost
         expr: sum by (site) (increase(decant_events_total{event="shard-lost"}[15m])) > 0

@@ -134,7 +134,7 @@ paths:
       tags: [Documents]
       operationId: executeOps
       summary: Get, put and delete many documents
-      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one, or that one with another text. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429.
+      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one, or that one with another text. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429. So are the smaller batches of a token that sends one server over 1,000 writes or 4 MB a second.
       x-role: reader
       parameters:
         - {name: reserved, in: query, description: Every put and delete has a `reservation`., schema: {type: boolean, default: false}}
@@ -1060,7 +1060,7 @@ components:
         freeBytes: {type: [integer, "null"]}
         requestsPerSecond: {type: [integer, "null"], description: The reads and writes that it serves as a replica.}
         pendingCompactions: {type: [integer, "null"], description: Its replicas that have a flush or a compaction due or running.}
-        filesSetAside: {type: [integer, "null"], description: The damaged replicas' folders that wait for an operator.}
+        filesSetAside: {type: [integer, "null"], description: The damaged replicas' folders that the node has yet to carry from and delete.}
     Status:
       type: object
       required: [server, site, sites, placements, traffic]

@@ -199,6 +199,11 @@ public final class Drive {
                         }
 
                         @Override
+                        public boolean mayHaveMore() {
+                            return false;
+                        }
+
+                        @Override
                         public CompletableFuture<Void> delete() {
                             return soon().thenRun(() -> aside.remove(found));
                         }

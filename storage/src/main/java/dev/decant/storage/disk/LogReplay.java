@@ -25,17 +25,24 @@ final class LogReplay {
     private static final int PUT_IN_COLUMN = 5;
 
     private final Path prefix;
+    private final Runnable onError;
     private final Map<Integer, NavigableMap<byte[], byte[]>> columns = new TreeMap<>();
     private final List<SortedFile> files = new ArrayList<>();
     private long bytes;
 
-    private LogReplay(Path prefix) {
+    private LogReplay(Path prefix, Runnable onError) {
+        this.onError = onError;
         this.prefix = prefix;
     }
 
-    static List<SortedFile> of(Path log, Path into) throws IOException, RocksDBException {
-        LogReplay replay = new LogReplay(into.resolve(log.getFileName()));
-        RecordFile.forEachIntact(log, replay::take);
+    /** @param onError hears if the log cannot be read to its end */
+    static List<SortedFile> of(Path log, Path into, Runnable onError) throws RocksDBException {
+        LogReplay replay = new LogReplay(into.resolve(log.getFileName()), onError);
+        try {
+            RecordFile.forEachIntact(log, replay::take);
+        } catch (IOException e) {
+            onError.run();
+        }
         replay.flush();
         return replay.files;
     }
@@ -95,7 +102,7 @@ final class LogReplay {
                 }
                 out.finish();
             }
-            files.add(new SortedFile(path, column.getKey(), entries.firstKey(), entries.lastKey()));
+            files.add(new SortedFile(path, column.getKey(), entries.firstKey(), entries.lastKey(), onError));
         }
         columns.clear();
         bytes = 0;

@@ -1,6 +1,5 @@
 package dev.decant.storage.disk;
 
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.Remains;
 import java.io.IOException;
@@ -25,19 +24,22 @@ final class RocksRemains implements Remains {
     private static final String REPLAYED = "replayed";
 
     private final List<SortedFile> files = new ArrayList<>();
+
     private final Supplier<CompletableFuture<Void>> delete;
+    private volatile boolean hasMetError;
 
     /** It blocks. */
     RocksRemains(Path folder, Supplier<CompletableFuture<Void>> delete) throws IOException, RocksDBException {
+
         this.delete = delete;
         Path replayed = folder.resolve(REPLAYED);
         Folders.deleteAll(replayed);
         Files.createDirectory(replayed);
         for (String name : Folders.names(folder)) {
             if (name.endsWith(".sst")) {
-                SortedFile.of(folder.resolve(name)).ifPresent(files::add);
+                SortedFile.of(folder.resolve(name), this::metError).ifPresent(files::add);
             } else if (name.endsWith(".log")) {
-                files.addAll(LogReplay.of(folder.resolve(name), replayed));
+                files.addAll(LogReplay.of(folder.resolve(name), replayed, this::metError));
             }
         }
     }
@@ -73,11 +75,18 @@ final class RocksRemains implements Remains {
                     cursors.add(first);
                 }
             }
-        } catch (RocksDBException e) {
-            throw new Unavailable("a folder that was set aside cannot be read just now: " + e.getMessage(), e);
         } finally {
             cursors.forEach(SortedFile.Cursor::close);
         }
+    }
+
+    private void metError() {
+        hasMetError = true;
+    }
+
+    @Override
+    public boolean mayHaveMore() {
+        return hasMetError;
     }
 
     @Override

@@ -15,12 +15,13 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 
 /**
- * One of RocksDB's sorted files, read outside any database. Damaged blocks are passed over. Any other error is thrown, as it may pass.
+ * One of RocksDB's sorted files, read outside any database. What cannot be read is passed over.
  *
  * @param first no key of it is less
  * @param last no key of it is greater
+ * @param onError hears of each error that is no damage, and so may pass
  */
-record SortedFile(Path path, int column, byte[] first, byte[] last) {
+record SortedFile(Path path, int column, byte[] first, byte[] last, Runnable onError) {
     /** Keys that agree in so many bytes are not told apart in the search for the end of a damaged block. */
     private static final int PLACE_BYTES = 64;
 
@@ -28,8 +29,8 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
             BigInteger.ONE.shiftLeft(8 * PLACE_BYTES).subtract(BigInteger.ONE);
 
     /** Empty if its index or its footer is damaged, without which nothing in it can be found. */
-    static Optional<SortedFile> of(Path path) throws RocksDBException {
-        try (Reader reader = new Reader(path)) {
+    static Optional<SortedFile> of(Path path, Runnable onError) {
+        try (Reader reader = new Reader(path, onError)) {
             long column = reader.file.getTableProperties().getColumnFamilyId();
             byte[] first = reader.survives(SstFileReaderIterator::seekToFirst) && reader.at.isValid()
                     ? reader.at.key()
@@ -42,9 +43,10 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
                     path,
                     column >= Integer.MAX_VALUE ? Database.numberOf(Disk.Column.ROWS) : (int) column,
                     first,
-                    last));
+                    last,
+                    onError));
         } catch (RocksDBException e) {
-            requireDamage(e);
+            report(e, onError);
             return Optional.empty();
         }
     }
@@ -54,12 +56,12 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
     }
 
     Cursor cursor(byte[] from) {
-        return new Cursor(path, Arrays.compareUnsigned(first, from) < 0 ? from : first);
+        return new Cursor(this, Arrays.compareUnsigned(first, from) < 0 ? from : first);
     }
 
-    private static void requireDamage(RocksDBException e) throws RocksDBException {
+    private static void report(RocksDBException e, Runnable onError) {
         if (Failures.of(e).kind() != DiskFailure.Kind.DAMAGED) {
-            throw e;
+            onError.run();
         }
     }
 
@@ -70,12 +72,12 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
 
     /** It has no row, and only a least key, until it first advances. */
     static final class Cursor implements AutoCloseable {
-        private final Path path;
+        private final SortedFile file;
         private byte[] key;
         private @Nullable Reader reader;
 
-        private Cursor(Path path, byte[] from) {
-            this.path = path;
+        private Cursor(SortedFile file, byte[] from) {
+            this.file = file;
             this.key = from;
         }
 
@@ -88,17 +90,20 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
         }
 
         /** It closes itself unless it has another row. */
-        boolean advance() throws RocksDBException {
+        boolean advance() {
             boolean hasRow = false;
             try {
                 boolean isFirst = reader == null;
-                Reader open = reader == null ? new Reader(path) : reader;
+                Reader open = reader == null ? new Reader(file.path, file.onError) : reader;
                 reader = open;
                 hasRow = (open.survives(isFirst ? it -> it.seek(key) : SstFileReaderIterator::next)
                                 || open.passDamage(key))
                         && open.at.isValid();
                 key = hasRow ? open.at.key() : key;
                 return hasRow;
+            } catch (RocksDBException e) {
+                report(e, file.onError);
+                return false;
             } finally {
                 if (!hasRow) {
                     close();
@@ -122,9 +127,11 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
         final Options options = new Options();
         final ReadOptions reading = new ReadOptions().setFillCache(false);
         final SstFileReader file = new SstFileReader(options);
+        final Runnable onError;
         SstFileReaderIterator at;
 
-        Reader(Path path) throws RocksDBException {
+        Reader(Path path, Runnable onError) throws RocksDBException {
+            this.onError = onError;
             try {
                 file.open(path.toString());
             } catch (RocksDBException e) {
@@ -135,7 +142,7 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
         }
 
         /** False if the step has met damage. */
-        boolean survives(Step step) throws RocksDBException {
+        boolean survives(Step step) {
             step.take(at);
             try {
                 if (!at.isValid()) {
@@ -143,7 +150,7 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
                 }
                 return true;
             } catch (RocksDBException e) {
-                requireDamage(e);
+                report(e, onError);
                 at.close();
                 at = file.newIterator(reading);
                 return false;
@@ -151,7 +158,7 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
         }
 
         /** Only a seek gets past a damaged block. So it seeks ever further, and then back by halves. False if nothing is left. */
-        boolean passDamage(byte[] before) throws RocksDBException {
+        boolean passDamage(byte[] before) {
             BigInteger start = new BigInteger(1, Arrays.copyOf(before, PLACE_BYTES));
             BigInteger bad = start;
             BigInteger good = start.add(BigInteger.ONE);
@@ -173,7 +180,7 @@ record SortedFile(Path path, int column, byte[] first, byte[] last) {
             return seeks(good);
         }
 
-        private boolean seeks(BigInteger place) throws RocksDBException {
+        private boolean seeks(BigInteger place) {
             return survives(it -> it.seek(keyAt(place)));
         }
 

@@ -11,6 +11,9 @@ public interface Remains {
      */
     void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
 
+    /** Whether it has left out anything for an error of the disk, which may pass, and not for damage. */
+    boolean mayHaveMore();
+
     /** For good. */
     CompletableFuture<Void> delete();
 }

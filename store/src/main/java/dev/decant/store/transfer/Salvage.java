@@ -178,18 +178,28 @@ final class Salvage {
         from.carried = from.carried.then(handover.outcome());
     }
 
+    /** A folder with a part that the disk would not give is left for the next run, or for an operator. */
     private CompletableFuture<Void> delete(Folder from) {
+        if (from.remains.mayHaveMore()) {
+            record(from, "is kept, as the disk cannot read all of it");
+            rounds.stop();
+            return Async.done();
+        }
         return from.remains.delete().thenRun(() -> {
-            bench.ports()
-                    .events()
-                    .record(
-                            Event.REMAINS_CARRIED,
-                            "",
-                            run.self() + ": the folder that it set aside is deleted, after it gave "
-                                    + from.carried.rows() + " rows to other replicas");
+            record(from, "is deleted");
             folder = Optional.empty();
             rounds.hurry();
         });
+    }
+
+    private void record(Folder from, String fate) {
+        bench.ports()
+                .events()
+                .record(
+                        Event.REMAINS_CARRIED,
+                        "",
+                        "%s: the folder that it set aside gave %d rows to other replicas, and %s"
+                                .formatted(run.self(), from.carried.rows(), fate));
     }
 
     private void report(Throwable failure) {
