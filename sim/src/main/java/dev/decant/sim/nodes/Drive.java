@@ -69,11 +69,6 @@ public final class Drive {
         return List.copyOf(folders.values());
     }
 
-    /** The folders that were set aside, and are not deleted yet. */
-    public int foldersAside() {
-        return aside.size();
-    }
-
     public boolean isFull() {
         return isFull;
     }
@@ -186,11 +181,10 @@ public final class Drive {
         }
 
         @Override
-        public CompletableFuture<Optional<Remains>> remainsOf(long cluster, ReplicaId replica) {
+        public CompletableFuture<List<Remains>> remainsOf(long cluster, ReplicaId replica) {
             return soon().thenApply(ready -> aside.stream()
                     .filter(it -> it.replica.equals(replica))
-                    .findFirst()
-                    .map(found -> new Remains() {
+                    .<Remains>map(found -> new Remains() {
                         @Override
                         public void scan(
                                 Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
@@ -207,7 +201,8 @@ public final class Drive {
                         public CompletableFuture<Void> delete() {
                             return soon().thenRun(() -> aside.remove(found));
                         }
-                    }));
+                    })
+                    .toList());
         }
 
         /** The node does this of its own will, so the watcher hears of no fault that would excuse it. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -161,9 +162,10 @@ public final class RocksDisks implements Disks, AutoCloseable {
 
     /** What belongs to another cluster is left as it is. */
     @Override
-    public CompletableFuture<Optional<Remains>> remainsOf(long cluster, ReplicaId replica) {
+    public CompletableFuture<List<Remains>> remainsOf(long cluster, ReplicaId replica) {
         return inTurn(ASIDE, () -> {
                     Identity identity = Identity.ofReplica(cluster, replica);
+                    List<Remains> all = new ArrayList<>();
                     for (String name : new TreeSet<>(Folders.names(folder.resolve(ASIDE)))) {
                         Path path = folder.resolve(ASIDE).resolve(name);
                         if (name.startsWith(replica + ".")
@@ -171,11 +173,11 @@ public final class RocksDisks implements Disks, AutoCloseable {
                                         .allMatch(it -> Arrays.equals(it, identity.bytes()))) {
                             RocksRemains remains = new RocksRemains(path, () -> deleteRemains(path));
                             if (remains.mayBelongTo(identity)) {
-                                return Optional.<Remains>of(remains);
+                                all.add(remains);
                             }
                         }
                     }
-                    return Optional.<Remains>empty();
+                    return all;
                 })
                 .exceptionally(RocksDisks::forNow);
     }

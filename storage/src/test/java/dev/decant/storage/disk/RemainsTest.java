@@ -109,7 +109,7 @@ class RemainsTest {
 
     private Remains setAside() {
         await(machine.disks.setAside(REPLICA));
-        return await(machine.disks.remainsOf(CLUSTER, REPLICA)).orElseThrow();
+        return await(machine.disks.remainsOf(CLUSTER, REPLICA)).get(0);
     }
 
     private static Map<String, String> rowsOf(Remains remains) {

@@ -1,6 +1,7 @@
 package dev.decant.store.port;
 
 import dev.decant.store.format.ReplicaId;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,8 +31,8 @@ public interface Disks {
     /** Renames a closed folder, and drops its proof, so that the next opening is empty. Its files are kept. */
     CompletableFuture<Void> setAside(ReplicaId replica);
 
-    /** One of the folders that were set aside for the replica, if any is left. It fails only with {@code Unavailable}. */
-    CompletableFuture<Optional<Remains>> remainsOf(long cluster, ReplicaId replica);
+    /** The folders that were set aside for the replica. What an earlier call gave is of no use afterwards. It fails only with {@code Unavailable}. */
+    CompletableFuture<List<Remains>> remainsOf(long cluster, ReplicaId replica);
 
     /** Deletes a closed folder, for good. */
     CompletableFuture<Void> delete(ReplicaId replica);

@@ -28,13 +28,15 @@ final class Join {
     private final Links links;
     private final Follower follower;
     private final MissedFills fills;
+    private final OwnRemains remains;
     private final Supplier<Voice> voice;
     private final ReplicaId self;
     private final List<Answer<?>> answers = new ArrayList<>();
     private Supplier<String> waitingFor = () -> "";
     private Term term = Term.NONE;
 
-    Join(Core core, Links links, Follower follower, MissedFills fills, Supplier<Voice> voice) {
+    Join(Core core, Links links, Follower follower, MissedFills fills, OwnRemains remains, Supplier<Voice> voice) {
+        this.remains = remains;
         this.core = core;
         this.links = links;
         this.follower = follower;
@@ -54,7 +56,7 @@ final class Join {
         Group view = core.roster().group();
         return chooseNeighbours(view)
                 .thenCompose(this::meetAll)
-                .thenCompose(met -> isInDoubt() ? lookFurther() : Async.done())
+                .thenCompose(met -> isInDoubt() ? remains.takeBack().thenCompose(taken -> lookFurther()) : Async.done())
                 .thenRun(this::requireQuorums)
                 .thenCompose(agreed -> core.context().isAdmitted(view)
                         ? Async.done()

@@ -223,6 +223,10 @@ final class Layout {
         return shardKey(INDEX, shard, 2).putLong(log).putLong(position).array();
     }
 
+    static byte[] firstIndexKey() {
+        return new byte[] {INDEX};
+    }
+
     static byte[] termsKey() {
         return new byte[] {TERMS};
     }
@@ -256,7 +260,7 @@ final class Layout {
         return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
     }
 
-    /** The shard in a key of STATE. */
+    /** The shard in a key of STATE, or of the index. */
     static Shard shardOf(long group, byte[] key) {
         HexFormat hex = HexFormat.of();
         ByteBuffer in = ByteBuffer.wrap(key).position(1 + STORAGE_BYTES);

@@ -26,8 +26,6 @@ public interface LocalReplica {
     /** Rows of one shard, in key order. */
     record Piece(Shard shard, List<Row> rows) {}
 
-    long cluster();
-
     Holder self();
 
     Handlers handlers();
@@ -55,6 +53,9 @@ public interface LocalReplica {
     /** What it takes of the disk. */
     long usedBytes();
 
+    /** Whether its disk has room for rows. */
+    boolean hasRoom();
+
     /** Done once its vector covers that one. It hurries its streams, and fails once its patience has run out. */
     CompletableFuture<Void> cover(LogVector wanted, Duration patience);
 
@@ -63,6 +64,9 @@ public interface LocalReplica {
 
     /** Tells the listener, after each sync, which keys that has logged. */
     void onLogged(Consumer<List<Key>> listener);
+
+    /** Of the folders that it had set aside when this run began. */
+    CompletableFuture<List<RemainsSnapshot>> remains();
 
     /** The caller closes it. */
     CompletableFuture<ReplicaSnapshot> snapshot();

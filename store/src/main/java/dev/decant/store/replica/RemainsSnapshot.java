@@ -12,30 +12,68 @@ import dev.decant.store.port.Remains;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The intact rows of a folder that was set aside. Any of its rows may be gone, so it has no vector and no lineage. It blocks. */
 public final class RemainsSnapshot implements ReplicaSnapshot {
     private final Remains remains;
+    private final Set<Shard> named = new TreeSet<>();
+    private final Set<Shard> purged = new TreeSet<>();
 
-    public RemainsSnapshot(Remains remains) {
+    /** Its records and its log both name its shards, and either may be lost. */
+    RemainsSnapshot(long group, Remains remains) {
         this.remains = remains;
-    }
-
-    /** The shards that it has a record of, and whether it had purged them. */
-    public Map<Shard, Boolean> purgedByShard() {
-        Map<Shard, Boolean> shards = new TreeMap<>();
         remains.scan(Column.STATE, Layout.FIRST, Layout.END, (key, value) -> {
             ReplicaSnapshot.recordIn(key, value)
-                    .ifPresent(it -> shards.merge(it.shard(), it.state() == ShardState.PURGED, Boolean::logicalOr));
+                    .ifPresent(it -> (it.state() == ShardState.PURGED ? purged : named).add(it.shard()));
             return true;
         });
-        return shards;
+        for (Optional<Shard> next = loggedShard(group, Layout.firstIndexKey()); next.isPresent(); ) {
+            named.add(next.get());
+            next = loggedShard(group, Layout.indexKey(next.get(), -1, -1));
+        }
+    }
+
+    private Optional<Shard> loggedShard(long group, byte[] from) {
+        List<Shard> first = new ArrayList<>(1);
+        remains.scan(Column.LOG, from, Layout.END, (key, nothing) -> !first.add(Layout.shardOf(group, key)));
+        return first.stream().findFirst();
+    }
+
+    public Remains remains() {
+        return remains;
+    }
+
+    /** Those of which it may have rows, if its replica knows of these. It does not block. */
+    public List<Shard> shardsAmong(List<ShardRecord> known) {
+        return Stream.concat(named.stream(), known.stream().map(ShardRecord::shard))
+                .filter(it -> !purged.contains(it))
+                .distinct()
+                .toList();
+    }
+
+    /** Shows about so many bytes, without the rows that only fills have brought. Gives the next key, unless none is left. */
+    Optional<Key> loggedRows(Shard shard, Key from, long bytes, Consumer<Row> visitor) {
+        List<Key> next = new ArrayList<>(1);
+        long[] room = {bytes};
+        byte[] end = Layout.rowKey(shard, Key.first(shard.range().to()));
+        remains.scan(Column.ROWS, Layout.rowKey(shard, from), end, (stored, value) -> {
+            Key key = Layout.keyOf(stored);
+            if (room[0] <= 0 && !key.equals(from)) {
+                return !next.add(key);
+            }
+            room[0] -= Rows.weight(key) + Layout.rowBytes(value);
+            if (Layout.logged(value) != StoredRow.Logged.NEVER) {
+                row(shard, key, value).ifPresent(visitor);
+            }
+            return true;
+        });
+        return next.stream().findFirst();
     }
 
     @Override

@@ -34,6 +34,7 @@ final class Run implements LocalReplica {
     private final StreamSender sender;
     private final LogTrimmer trimmer;
     private final Backstop backstop;
+    private final OwnRemains remains;
     private final Vote vote;
     private boolean mayLackFills;
 
@@ -52,7 +53,8 @@ final class Run implements LocalReplica {
                         subscriptions.hears(), core.state().fills().total()));
         trimmer = new LogTrimmer(core);
         backstop = new Backstop(core, links, coverage);
-        vote = new Vote(core, () -> new Join(core, links, follower, fills, this::voice));
+        remains = new OwnRemains(core);
+        vote = new Vote(core, remains, () -> new Join(core, links, follower, fills, remains, this::voice));
 
         new ClientCalls(core, fills).serve(handlers, coverage, sender::beEager);
         new PeerAnswers(core).serve(handlers);
@@ -116,8 +118,8 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public long cluster() {
-        return core.roster().cluster();
+    public CompletableFuture<List<RemainsSnapshot>> remains() {
+        return remains.folders();
     }
 
     @Override
@@ -171,6 +173,11 @@ final class Run implements LocalReplica {
                 .now(() -> Layout.spans(shard).stream()
                         .mapToLong(core.disk()::sizeOf)
                         .sum());
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return core.queue().hasRoom();
     }
 
     @Override

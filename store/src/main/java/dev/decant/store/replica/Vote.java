@@ -25,6 +25,7 @@ final class Vote {
     static final byte[] NOT_VOTING = Tagged.encode(new Note(Term.NONE, false));
 
     private final Core core;
+    private final OwnRemains remains;
     private final long run;
     private final Supplier<Join> joins;
     private Term joinedIn = Term.NONE;
@@ -33,7 +34,8 @@ final class Vote {
     private int failures;
     private long attempts;
 
-    Vote(Core core, Supplier<Join> joins) {
+    Vote(Core core, OwnRemains remains, Supplier<Join> joins) {
+        this.remains = remains;
         this.core = core;
         this.joins = joins;
         this.run = core.loop().random().nextLong();
@@ -72,8 +74,9 @@ final class Vote {
             }
             boolean isNews =
                     announce.term().isAfter(core.state().terms().known().get(announce.seat()));
-            return core.queue()
-                    .submit(commit -> commit.learn(announce.seat(), announce.term()))
+            // The neighbour is about to take all that this replica has, and may then vote without it.
+            return (isVoting() ? Async.done() : remains.takeBack())
+                    .thenCompose(taken -> core.queue().submit(commit -> commit.learn(announce.seat(), announce.term())))
                     .thenApply(synced -> {
                         if (isNews) {
                             // That neighbour may be the one for which this replica's own join has been waiting.
@@ -121,6 +124,9 @@ final class Vote {
         }
         if (hasSuccessor()) {
             return "another node has taken its place";
+        }
+        if (remains.isTaking()) {
+            return "catching up: another replica of its site may have lost writes too, so it reads the folder that it set aside";
         }
         String reason = join == null || join.waitingFor().isEmpty() ? lastFailure : join.waitingFor();
         return reason.isEmpty() ? "catching up" : "catching up: " + reason;

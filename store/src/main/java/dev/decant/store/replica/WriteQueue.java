@@ -137,12 +137,16 @@ final class WriteQueue {
      * longer: without leases nothing is read, and without facts no table is deleted.
      */
     void requireRoom() {
+        if (!hasRoom()) {
+            throw new Unavailable("its disk is full");
+        }
+    }
+
+    boolean hasRoom() {
         Disks.Space space = context.ports().disks().space();
         long least = context.limits().leastFreeBytes();
         long forCompaction = Math.min(MOST_KEPT_BYTES, space.usedBytes() / KEPT_SHARE);
-        if (space.freeBytes() < (Group.isCatalog(state.group()) ? least / 8 : least + forCompaction)) {
-            throw new Unavailable("its disk is full");
-        }
+        return space.freeBytes() >= (Group.isCatalog(state.group()) ? least / 8 : least + forCompaction);
     }
 
     /** Runs the work while no sync is under way, so that the disk and the state agree. */

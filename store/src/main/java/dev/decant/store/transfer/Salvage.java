@@ -6,11 +6,11 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
-import dev.decant.store.port.Remains;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.RemainsSnapshot;
 import dev.decant.store.transfer.TransferCalls.Carry;
 import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Carries from the folders that a replica has set aside, shard by shard, and only then deletes them. Such a folder may have the last
@@ -32,13 +33,13 @@ final class Salvage {
     private final LocalReplica run;
     private final PeriodicTask rounds;
 
-    /** The folder that is being carried from. A new run begins it again. */
-    private Optional<Folder> folder = Optional.empty();
+    /** Those that have yet to be carried from. A new run begins them again. */
+    private final List<Folder> folders = new ArrayList<>();
 
-    private final class Folder {
-        final Remains remains;
+    private boolean hasLooked;
+
+    private static final class Folder {
         final RemainsSnapshot rows;
-        final Set<Shard> known = new TreeSet<>();
         final Set<Shard> done = new HashSet<>();
         /** Sealed shards that have rows here, and wait for a mover. */
         final Set<Shard> unclaimed = new TreeSet<>();
@@ -46,9 +47,8 @@ final class Salvage {
         final Map<Shard, List<Shard>> keepers = new HashMap<>();
         Outcome carried = Outcome.DONE;
 
-        Folder(Remains remains) {
-            this.remains = remains;
-            this.rows = new RemainsSnapshot(remains);
+        Folder(RemainsSnapshot rows) {
+            this.rows = rows;
         }
     }
 
@@ -65,51 +65,40 @@ final class Salvage {
 
     /** The shards whose purge a mover has to order, even if the replica itself has purged them. */
     Set<Shard> unclaimed() {
-        return folder.map(it -> it.unclaimed).orElse(Set.of());
+        return folders.stream().flatMap(it -> it.unclaimed.stream()).collect(Collectors.toSet());
     }
 
     /** The purge does not wait for this carry. If it fails, the shard is unclaimed again. */
     void purgeIsOrdered(Carry purge) {
-        folder.filter(it -> it.unclaimed.remove(purge.from())).ifPresent(it -> {
-            it.keepers.put(purge.from(), purge.keepers());
-            rounds.hurry();
-        });
+        for (Folder folder : folders) {
+            if (folder.unclaimed.remove(purge.from())) {
+                folder.keepers.put(purge.from(), purge.keepers());
+            }
+        }
     }
 
     private CompletableFuture<Void> round() {
-        if (!run.isOpen()) {
+        if (!run.isOpen() || (hasLooked && folders.isEmpty())) {
             rounds.stop();
             return Async.done();
         }
-        return folder.map(this::carryFrom).orElseGet(this::findFolder);
-    }
-
-    /** A folder is set aside only as a run ends, so once there is none, this run has nothing more to do. */
-    private CompletableFuture<Void> findFolder() {
-        return bench.ports().disks().remainsOf(run.cluster(), run.self().id()).thenCompose(found -> {
-            if (found.isEmpty()) {
-                rounds.stop();
-                return Async.done();
-            }
-            Folder next = new Folder(found.get());
-            return bench.work(Optional.empty(), next.rows::purgedByShard).thenAccept(purged -> {
-                purged.forEach((shard, isPurged) -> (isPurged ? next.done : next.known).add(shard));
-                folder = Optional.of(next);
-                rounds.hurry();
-            });
-        });
+        return hasLooked
+                ? Async.forEach(List.copyOf(folders), 1, this::carryFrom)
+                : run.remains().thenAccept(all -> {
+                    all.forEach(it -> folders.add(new Folder(it)));
+                    hasLooked = true;
+                });
     }
 
     private CompletableFuture<Void> carryFrom(Folder from) {
-        // The folder may have lost a shard's record and kept its rows. A replica that votes has its neighbours'
-        // records.
+        // The folder may have lost a shard's name and kept its rows. A replica that votes has its neighbours' records.
+        // One whose disk is full cannot vote until the folder has made room, so the folder's own list then has to do.
         boolean knowsAllShards = run.voice().voting();
-        run.allShards().forEach(it -> from.known.add(it.shard()));
-        List<Shard> due = from.known.stream()
-                .filter(it -> !from.done.contains(it) && !from.unclaimed.contains(it))
-                .toList();
+        List<Shard> known = from.rows.shardsAmong(run.allShards());
         return Async.forEach(
-                        due,
+                        known.stream()
+                                .filter(it -> !from.done.contains(it) && !from.unclaimed.contains(it))
+                                .toList(),
                         1,
                         shard -> Async.call(() -> carry(from, shard)).handle((isDone, failure) -> {
                             if (failure != null) {
@@ -117,17 +106,11 @@ final class Salvage {
                             }
                             return failure == null && isDone && from.done.add(shard);
                         }))
-                .thenCompose(tried ->
-                        from.done.containsAll(from.known) && (knowsAllShards || isInTheWay(from)) && run.isOpen()
-                                ? delete(from)
-                                : Async.done());
-    }
-
-    /** The replica cannot vote until the folder has made room. Its own records then have to do. */
-    private boolean isInTheWay(Folder from) {
-        return !from.known.isEmpty()
-                && bench.ports().disks().space().freeBytes()
-                        < 2 * bench.limits().leastFreeBytes();
+                .thenCompose(tried -> from.done.containsAll(known)
+                                && (knowsAllShards || (!run.hasRoom() && !known.isEmpty()))
+                                && run.isOpen()
+                        ? delete(from)
+                        : Async.done());
     }
 
     private CompletableFuture<Boolean> carry(Folder from, Shard shard) {
@@ -180,15 +163,14 @@ final class Salvage {
 
     /** A folder with a part that the disk would not give is left for the next run, or for an operator. */
     private CompletableFuture<Void> delete(Folder from) {
-        if (from.remains.mayHaveMore()) {
+        if (from.rows.remains().mayHaveMore()) {
             record(from, "is kept, as the disk cannot read all of it");
-            rounds.stop();
+            folders.remove(from);
             return Async.done();
         }
-        return from.remains.delete().thenRun(() -> {
+        return from.rows.remains().delete().thenRun(() -> {
             record(from, "is deleted");
-            folder = Optional.empty();
-            rounds.hurry();
+            folders.remove(from);
         });
     }
 

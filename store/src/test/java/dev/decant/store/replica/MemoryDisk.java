@@ -89,8 +89,8 @@ final class MemoryDisk implements Disks, Disk, Workers {
     }
 
     @Override
-    public CompletableFuture<Optional<Remains>> remainsOf(long cluster, ReplicaId replica) {
-        return CompletableFuture.completedFuture(Optional.empty());
+    public CompletableFuture<List<Remains>> remainsOf(long cluster, ReplicaId replica) {
+        return CompletableFuture.completedFuture(List.of());
     }
 
     @Override

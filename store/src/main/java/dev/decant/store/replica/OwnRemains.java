@@ -1,0 +1,114 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.format.Shard;
+import dev.decant.store.replica.PendingRows.Place;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The folders that a replica has set aside, as its join needs them. If a neighbour has forgotten too, they may have the last copy of
+ * a write that was acknowledged. The replica then takes their logged rows back before either of the two votes. That needs no other
+ * replica, so two that are damaged do not wait for each other.
+ */
+final class OwnRemains {
+    private record Taken(RemainsSnapshot folder, Shard shard) {}
+
+    private final Core core;
+    private final Set<Taken> taken = new HashSet<>();
+    private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
+    private @Nullable CompletableFuture<List<RemainsSnapshot>> folders;
+    private boolean isTaking;
+
+    OwnRemains(Core core) {
+        this.core = core;
+    }
+
+    /** A folder is set aside only as a run ends, so one look will do. */
+    CompletableFuture<List<RemainsSnapshot>> folders() {
+        if (folders == null || folders.isCompletedExceptionally()) {
+            folders = core.context()
+                    .ports()
+                    .disks()
+                    .remainsOf(core.roster().cluster(), core.self().id())
+                    .thenCompose(all -> Async.map(
+                            all,
+                            it -> core.workers()
+                                    .now(() -> new RemainsSnapshot(core.state().group(), it))));
+        }
+        return folders;
+    }
+
+    boolean isTaking() {
+        return isTaking;
+    }
+
+    /** A site's own catalog waits out what it has lost instead. */
+    CompletableFuture<Void> takeBack() {
+        if (core.isSitesOwnCatalog()) {
+            return Async.done();
+        }
+        return turns.pass(() -> folders()
+                .thenCompose(all -> Async.forEach(all, 1, this::takeBack))
+                .whenComplete((done, failure) -> isTaking = false));
+    }
+
+    private CompletableFuture<Void> takeBack(RemainsSnapshot folder) {
+        isTaking = true;
+        Set<Shard> shards = new TreeSet<>(folder.shardsAmong(core.state().shards(it -> true)));
+        shards.removeIf(it -> taken.contains(new Taken(folder, it)));
+        return Async.forEach(
+                List.copyOf(shards),
+                1,
+                shard -> takeBack(folder, shard).thenRun(() -> taken.add(new Taken(folder, shard))));
+    }
+
+    /** What only fills had brought is copied from a replica that has the fill, with its lineage. */
+    private CompletableFuture<Void> takeBack(RemainsSnapshot folder, Shard shard) {
+        var rest = new Object() {
+            Optional<Key> from = Optional.of(Key.first(shard.range().from()));
+        };
+        return Async.repeatWhile(
+                () -> rest.from.isPresent()
+                        && !core.state().shard(shard).state().isSealed(),
+                () -> {
+                    Key from = rest.from.orElseThrow();
+                    List<Row> rows = new ArrayList<>();
+                    return core.workers()
+                            .now(() ->
+                                    folder.loggedRows(shard, from, core.limits().pageBytes(), rows::add))
+                            .thenCompose(next -> {
+                                rest.from = next;
+                                return writeIfLacking(shard, rows);
+                            });
+                });
+    }
+
+    private CompletableFuture<Void> writeIfLacking(Shard shard, List<Row> rows) {
+        return core.reader().values(Rows.places(shard, rows)).thenCompose(values -> {
+            List<Row> lacking = IntStream.range(0, rows.size())
+                    .filter(i -> values.get(i)
+                            .filter(it -> Layout.head(rows.get(i).key(), it)
+                                    .covers(rows.get(i).head()))
+                            .isEmpty())
+                    .mapToObj(rows::get)
+                    .toList();
+            List<Place> places = Rows.places(shard, lacking);
+            return core.queue().submit(WriteQueue.Kind.STREAM, places, Rows.weight(lacking), commit -> {
+                if (!commit.isSealed(shard)) {
+                    lacking.forEach(row -> commit.write(shard, row, Origin.REPEATED));
+                }
+            });
+        });
+    }
+}
