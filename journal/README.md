@@ -609,3 +609,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1501](1501-the-steps-on-groups.md) The steps on groups: a source that lags or dies, creations, and purges.
 - [1502](1502-agreement-as-an-age.md) Agreement as an age, and a repair as a barrier.
 - [1600](1600-cassandra-leaves-the-tree.md) Cassandra leaves the tree, and what its tests found in the new store.
+- [1660](1660-the-cases-about-sites-on-the-own-store.md) The cases about sites, moves and the catalog, on the own store: four faults, and each old test's successor.
