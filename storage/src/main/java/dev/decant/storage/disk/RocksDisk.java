@@ -136,6 +136,11 @@ final class RocksDisk implements Disk {
     }
 
     @Override
+    public List<byte[]> writtenLatelyAmong(List<byte[]> keys) {
+        return staging.bufferedAmong(keys);
+    }
+
+    @Override
     public CompletableFuture<Void> ingest(List<StagedFile> files) {
         return threads.onLoop(staging.ingest(files));
     }

@@ -11,6 +11,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -47,6 +48,10 @@ final class RocksEngine implements AutoCloseable {
     private final WriteBufferManager buffers;
     private final long bufferBytes;
     private final BloomFilter filter = new BloomFilter(10);
+
+    /** Zstd's usual level, 3, was the largest single cost of a move to a cold placement. Journal 1760. */
+    private final CompressionOptions quickest = new CompressionOptions().setLevel(1);
+
     private final UInt64AddOperator sum = new UInt64AddOperator();
 
     /** It counts only the reads of background work, so it paces compactions, and neither flushes nor clients. */
@@ -74,7 +79,7 @@ final class RocksEngine implements AutoCloseable {
         bufferBytes = Math.min(FILE_BYTES, memoryBytes / 8);
         catalog = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10).setWriteBufferSize(CATALOG_BUFFER_BYTES);
         hot = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10);
-        cold = columnOptions(CompressionType.ZSTD_COMPRESSION, 64 << 10);
+        cold = columnOptions(CompressionType.ZSTD_COMPRESSION, 64 << 10).setCompressionOptions(quickest);
         own = columnOptions(CompressionType.NO_COMPRESSION, 8 << 10).setMergeOperator(sum);
         Env.getDefault()
                 .setBackgroundThreads(Math.max(2, cores / 2), Priority.LOW)
@@ -170,7 +175,7 @@ final class RocksEngine implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(own, catalog, hot, cold, log, pace, sum, filter, buffers, cache)
+        List.of(own, catalog, hot, cold, log, pace, quickest, sum, filter, buffers, cache)
                 .forEach(AbstractNativeReference::close);
     }
 }

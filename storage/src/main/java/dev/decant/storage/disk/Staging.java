@@ -5,16 +5,18 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.Disk.Column;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
@@ -24,20 +26,16 @@ import org.rocksdb.WriteBatch;
 final class Staging {
     static final String FOLDER = "staging";
 
-    /** Fewer bytes are cheaper as one write, and a database with many small files stops its writers for long. */
-    static final long LEAST_FILE_BYTES = 256 << 10;
+    /** A client's sync would else wait for the whole file to be written. */
+    private static final long BYTES_WRITTEN_AT_ONCE = 512 << 10;
 
     private static final long MOST_RESERVED_BYTES = 1L << 30;
 
-    /** Either a file, or the few entries themselves. */
-    private record Staged(Staging owner, @Nullable Path file, List<Disk.Entry> entries, long bytes)
-            implements Disk.StagedFile {
+    private record Staged(Staging owner, Path file, long bytes) implements Disk.StagedFile {
         @Override
         public void discard() {
-            if (file != null) {
-                // What cannot be deleted now goes at the next opening.
-                owner.chores.execute(file.toFile()::delete);
-            }
+            // What cannot be deleted now goes at the next opening.
+            owner.chores.execute(file.toFile()::delete);
         }
     }
 
@@ -63,15 +61,12 @@ final class Staging {
             }
             bytes += entry.key().length + entry.value().length;
         }
-        if (bytes < LEAST_FILE_BYTES) {
-            return new Staged(this, null, List.copyOf(entries), bytes);
-        }
         requireRoomFor(bytes);
         // An ingest links the file. If a name came again after a crash, writing to it would change the database.
         Path file = database.folder().resolve(FOLDER).resolve(UUID.randomUUID() + ".staged");
         database.run(rocks -> {
-            try (EnvOptions plain = new EnvOptions();
-                    SstFileWriter out = new SstFileWriter(plain, database.rowOptions())) {
+            try (EnvOptions smooth = new EnvOptions().setBytesPerSync(BYTES_WRITTEN_AT_ONCE);
+                    SstFileWriter out = new SstFileWriter(smooth, database.rowOptions())) {
                 out.open(file.toString());
                 for (Disk.Entry entry : entries) {
                     out.put(entry.key(), entry.value());
@@ -79,7 +74,30 @@ final class Staging {
                 out.finish();
             }
         });
-        return new Staged(this, file, List.of(), bytes);
+        return new Staged(this, file, bytes);
+    }
+
+    /** RocksDB ingests no file that spans a key of a write buffer. */
+    List<byte[]> bufferedAmong(List<byte[]> keys) {
+        return database.use(rocks -> {
+            List<byte[]> found = new ArrayList<>();
+            try (ReadOptions inMemory = new ReadOptions().setReadTier(ReadTier.MEMTABLE_TIER);
+                    RocksIterator buffered = rocks.newIterator(database.handle(Column.ROWS), inMemory)) {
+                for (int next = 0; next < keys.size(); ) {
+                    buffered.seek(keys.get(next));
+                    if (!buffered.isValid()) {
+                        break;
+                    }
+                    byte[] key = buffered.key();
+                    int at = Collections.binarySearch(keys, key, Arrays::compareUnsigned);
+                    next = at < 0 ? -at - 1 : at + 1;
+                    if (at >= 0 || next < keys.size()) {
+                        found.add(key);
+                    }
+                }
+            }
+            return found;
+        });
     }
 
     CompletableFuture<Void> ingest(List<Disk.StagedFile> files) {
@@ -88,15 +106,9 @@ final class Staging {
             throw new IllegalArgumentException("a file was staged for another disk, or before this opening");
         }
         long bytes = all.stream().mapToLong(Staged::bytes).sum();
-        if (all.stream().allMatch(it -> it.file == null)) {
-            activity.ingested(bytes, false);
-            return writer.write(batch -> addAll(all, batch), bytes, false);
-        }
         return writer.alone(rocks -> {
-            boolean asFiles = all.stream().allMatch(it -> it.file != null)
-                    && writer.ingest(
-                            rocks,
-                            all.stream().map(it -> String.valueOf(it.file)).toList());
+            boolean asFiles = writer.ingest(
+                    rocks, all.stream().map(it -> it.file.toString()).toList());
             if (!asFiles) {
                 writer.commit(rocks, batch -> addAll(all, batch));
                 all.forEach(Staged::discard);
@@ -106,14 +118,8 @@ final class Staging {
     }
 
     private void addAll(List<Staged> all, WriteBatch batch) throws RocksDBException {
-        ColumnFamilyHandle rows = database.handle(Column.ROWS);
         for (Staged staged : all) {
-            for (Disk.Entry entry : staged.entries) {
-                batch.put(rows, entry.key(), entry.value());
-            }
-            if (staged.file != null) {
-                addFile(staged.file, batch);
-            }
+            addFile(staged.file, batch);
         }
     }
 

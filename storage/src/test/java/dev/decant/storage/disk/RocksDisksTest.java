@@ -123,6 +123,21 @@ class RocksDisksTest {
     }
 
     @Test
+    void filesThatAvoidWhatWasWrittenLatelyAreIngestedAsFiles() {
+        Disk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a000050-", 2)))));
+        for (String key : List.of("a", "a000007", "a000100-1", "a000100-2", "b")) {
+            await(disk.write(Rows.put(key, "late")));
+        }
+        List<Disk.Entry> all = Rows.entries("a", 300);
+        assertThat(disk.writtenLatelyAmong(all.stream().map(Disk.Entry::key).toList()))
+                .containsExactly(Rows.bytes("a000007"), Rows.bytes("a000100-1"));
+        await(disk.ingest(List.of(
+                disk.stage(all.subList(0, 7)), disk.stage(all.subList(8, 101)), disk.stage(all.subList(101, 300)))));
+        assertThat(machine.ingestedAsFiles).containsExactly(true, true);
+    }
+
+    @Test
     void aRestartDiscardsStagedFiles() throws IOException {
         machine.open().stage(Rows.entries("a", 300));
         assertThat(Folders.names(machine.replica().resolve("staging"))).hasSize(1);

@@ -40,6 +40,14 @@ public interface Disk {
      */
     StagedFile stage(List<Entry> entries);
 
+    /**
+     * Keys of {@link Column#ROWS} that a file of these ascending keys had better not span, as it would cost more than writing its
+     * entries. Of those between two neighbours it gives one. It is only a hint, and belongs inside {@link Workers}.
+     */
+    default List<byte[]> writtenLatelyAmong(List<byte[]> keys) {
+        return List.of();
+    }
+
     /** Like a write that puts all of the files' entries: <em>they replace what their keys had</em>. The files do not overlap. */
     CompletableFuture<Void> ingest(List<StagedFile> files);
 

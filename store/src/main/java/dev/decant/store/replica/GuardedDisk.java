@@ -48,6 +48,10 @@ final class GuardedDisk {
         return guard(() -> disk.ingest(files), true);
     }
 
+    List<byte[]> writtenLatelyAmong(List<byte[]> keys) {
+        return blocking(() -> disk.writtenLatelyAmong(keys));
+    }
+
     Disk.StagedFile stage(List<Disk.Entry> entries) {
         return blocking(() -> disk.stage(entries));
     }

@@ -101,10 +101,6 @@ final class Layout {
         return key(shard, CELL, key);
     }
 
-    static boolean isCellKey(byte[] key) {
-        return key[STORAGE_BYTES] == CELL;
-    }
-
     /** All that the shard has in ROWS. */
     static List<Span> spans(Shard shard) {
         Key from = Key.first(shard.range().from());

@@ -13,26 +13,25 @@ import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /**
  * Merges some pieces of fills, mostly by one ingest.
  *
- * <p>An ingest replaces whatever its keys had. So a file holds only keys that a snapshot lacks, and is ingested only if none
- * of them has been queued for a change since that snapshot. Otherwise it is built again without those. No moment exists at
- * which a newer row is hidden, so a crash leaves nothing to repair. All other rows are merged one by one.
+ * <p>An ingest replaces whatever its keys had. So a file holds only keys that a snapshot lacks, and is ingested only if no key in
+ * its {@link Stretch} has been queued for a change since that snapshot. Otherwise it is built again around those. No moment exists
+ * at which a newer row is hidden, so a crash leaves nothing to repair. All other rows are merged one by one.
  */
 final class Load {
     private static final int ATTEMPTS = 3;
@@ -40,14 +39,19 @@ final class Load {
 
     private record Sorted(List<Piece> absent, List<Piece> rest) {}
 
-    private record Built(List<Disk.StagedFile> files, List<Piece> rest) {}
+    private record Staged(Stretch stretch, List<Disk.StagedFile> files) {}
+
+    private record Built(List<Staged> staged, List<Piece> rest) {}
 
     private final Core core;
     private final List<Load> building;
     private final Optional<WorkPriority> pace;
     private final Map<Shard, List<Row>> rows = new LinkedHashMap<>();
-    private final Set<Place> contested = new HashSet<>();
-    private boolean isSpoiled;
+    private final NavigableSet<byte[]> contested = new TreeSet<>(Arrays::compareUnsigned);
+    private final List<Piece> singles = new ArrayList<>();
+
+    /** Whether another load has ingested some of these keys since the snapshot. */
+    private boolean isOvertaken;
 
     /** @param building the replica's loads that have a snapshot and have yet to ingest */
     Load(Core core, List<Load> building, List<Piece> pieces, Optional<WorkPriority> pace) {
@@ -80,49 +84,60 @@ final class Load {
         Consumer<Place> watcher = this::contest;
         core.pending().watch(watcher);
         building.add(this);
-        return Async.call(() -> attempt(1))
-                .whenComplete((rest, failure) -> {
+        List<Piece> all = new ArrayList<>();
+        rows.forEach((shard, its) -> all.add(new Piece(shard, its)));
+        return Async.call(() -> attempt(1, all))
+                .whenComplete((done, failure) -> {
                     core.pending().unwatch(watcher);
                     building.remove(this);
                 })
-                .thenCompose(this::mergeOneByOne);
+                .thenCompose(done -> mergeOneByOne(singles));
     }
 
     private void contest(Place place) {
-        List<Row> mine = rows.get(place.shard());
-        if (mine != null && Collections.binarySearch(mine, new Row(place.key(), 0, Layout.FIRST), BY_KEY) >= 0) {
-            isSpoiled |= contested.add(place);
+        if (rows.containsKey(place.shard())) {
+            contested.add(Layout.rowKey(place.shard(), place.key()));
         }
     }
 
-    /** Gives the rows that no file has brought. */
-    private CompletableFuture<List<Piece>> attempt(int number) {
-        List<Piece> open = new ArrayList<>();
-        rows.forEach((shard, all) -> open.add(new Piece(shard, all)));
-        open.removeIf(this::isSealed);
-        if (number > ATTEMPTS) {
-            return CompletableFuture.completedFuture(open);
+    /** Leaves in {@link #singles} the rows that no file has brought. */
+    private CompletableFuture<Void> attempt(int number, List<Piece> pieces) {
+        List<Piece> open = pieces.stream().filter(it -> !isSealed(it)).toList();
+        if (number > ATTEMPTS
+                || open.stream().mapToLong(it -> Rows.weight(it.rows())).sum()
+                        < core.limits().leastFileBytes()) {
+            singles.addAll(open);
+            return pace.isEmpty() || number > 1
+                    ? Async.done()
+                    : work(() -> open).thenAccept(paced -> {});
         }
-        if (open.stream().mapToLong(it -> Rows.weight(it.rows())).sum()
-                < core.limits().leastFileBytes()) {
-            return pace.isEmpty() ? CompletableFuture.completedFuture(open) : work(() -> open);
-        }
-        isSpoiled = false;
-        Set<Place> leftOut = new HashSet<>(contested);
+        isOvertaken = false;
+        List<byte[]> avoided = List.copyOf(contested);
 
         CompletableFuture<Void> known = core.queue().submit(commit -> open.forEach(it -> commit.know(it.shard())));
         // The look is not paced, since a snapshot that waited out a hold would keep purged rows on the disk.
         return core.reader()
-                .atOneMoment(view -> sortOut(view, open, leftOut))
-                .thenCompose(sorted -> work(() -> build(sorted)))
+                .atOneMoment(view -> sortOut(view, open))
+                .thenCompose(sorted -> work(() -> build(sorted, avoided)))
                 .thenCompose(built -> known.thenCompose(ignored -> core.queue().betweenSyncs(() -> ingest(built, open)))
-                        .whenComplete((isIn, failure) -> {
-                            if (failure == null ? !isIn : core.isOpen()) {
-                                built.files.forEach(Disk.StagedFile::discard);
+                        .whenComplete((spoiled, failure) -> {
+                            if (failure == null || core.isOpen()) {
+                                filesOf(failure == null ? spoiled : built.staged)
+                                        .forEach(Disk.StagedFile::discard);
                             }
                         })
-                        .thenCompose(
-                                isIn -> isIn ? CompletableFuture.completedFuture(built.rest) : attempt(number + 1)));
+                        .thenCompose(spoiled -> {
+                            singles.addAll(built.rest);
+                            return attempt(
+                                    number + 1,
+                                    spoiled.stream()
+                                            .flatMap(it -> it.stretch.pieces().stream())
+                                            .toList());
+                        }));
+    }
+
+    private static List<Disk.StagedFile> filesOf(List<Staged> staged) {
+        return staged.stream().flatMap(it -> it.files.stream()).toList();
     }
 
     private boolean isSealed(Piece piece) {
@@ -135,20 +150,26 @@ final class Load {
                 : core.workers().now(work));
     }
 
-    private CompletableFuture<Boolean> ingest(Built built, List<Piece> pieces) {
-        if (built.files.isEmpty()) {
-            return CompletableFuture.completedFuture(true);
-        }
-        if ((isSpoiled && Safeguard.INGEST_HIDES_NOTHING.holds())
-                || pieces.stream().anyMatch(this::isSealed)) {
+    /** Gives those that must be built again. */
+    private CompletableFuture<List<Staged>> ingest(Built built, List<Piece> pieces) {
+        boolean isAnySealed = pieces.stream().anyMatch(this::isSealed);
+        Map<Boolean, List<Staged>> bySpoiled = built.staged.stream()
+                .collect(Collectors.partitioningBy(it -> isAnySealed
+                        || ((isOvertaken || it.stretch.spansAnyOf(contested))
+                                && Safeguard.INGEST_HIDES_NOTHING.holds())));
+        List<Staged> spoiled = bySpoiled.getOrDefault(true, List.of());
+        List<Disk.StagedFile> files = filesOf(bySpoiled.getOrDefault(false, List.of()));
+        if (!spoiled.isEmpty()) {
             core.record(Event.FILE_BUILT_AGAIN, "");
-            return CompletableFuture.completedFuture(false);
         }
-        CompletableFuture<Void> ingested = core.disk().ingest(built.files);
+        if (files.isEmpty()) {
+            return CompletableFuture.completedFuture(spoiled);
+        }
+        CompletableFuture<Void> ingested = core.disk().ingest(files);
         core.pending().deferReadsUntil(ingested);
         return ingested.thenApply(done -> {
-            building.stream().filter(this::overlaps).forEach(other -> other.isSpoiled = true);
-            return true;
+            building.stream().filter(this::overlaps).forEach(other -> other.isOvertaken = true);
+            return spoiled;
         });
     }
 
@@ -164,34 +185,45 @@ final class Load {
     }
 
     /** It blocks. */
-    private static Sorted sortOut(RowView disk, List<Piece> pieces, Set<Place> leftOut) {
+    private static Sorted sortOut(RowView disk, List<Piece> pieces) {
         List<Piece> absent = new ArrayList<>();
         List<Piece> rest = new ArrayList<>();
         for (Piece piece : pieces) {
             Shard shard = piece.shard();
             Map<Key, RowHead> had = headsAmong(disk, piece);
             List<Row> fresh = new ArrayList<>();
-            List<Row> singles = new ArrayList<>();
+            List<Row> newer = new ArrayList<>();
             for (Row row : piece.rows()) {
                 RowHead old = had.isEmpty() ? null : had.get(row.key());
-                if (old == null && (leftOut.isEmpty() || !leftOut.contains(new Place(shard, row.key())))) {
+                if (old == null) {
                     fresh.add(row);
-                } else if (old == null || !old.covers(row.head())) {
-                    singles.add(row);
+                } else if (!old.covers(row.head())) {
+                    newer.add(row);
                 }
             }
             absent.add(new Piece(shard, fresh));
-            rest.add(new Piece(shard, singles));
+            rest.add(new Piece(shard, newer));
         }
         return new Sorted(absent, rest);
     }
 
     /** It blocks. */
-    private Built build(Sorted sorted) {
-        List<Disk.Entry> entries = new ArrayList<>();
-        sorted.absent.forEach(piece -> piece.rows().forEach(row -> add(entries, piece.shard(), row)));
-        entries.sort(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned));
-        return new Built(stage(entries), sorted.rest);
+    private Built build(Sorted sorted, List<byte[]> avoided) {
+        Stretch whole = Stretch.of(sorted.absent, core.limits().apartBytes());
+        NavigableSet<byte[]> changing = new TreeSet<>(Arrays::compareUnsigned);
+        changing.addAll(avoided);
+        changing.addAll(core.disk()
+                .writtenLatelyAmong(
+                        whole.lines().stream().map(Stretch.Line::key).toList()));
+        Built built = new Built(new ArrayList<>(), new ArrayList<>(sorted.rest));
+        for (Stretch part : whole.cutAround(changing)) {
+            if (part.bytes() < core.limits().leastFileBytes() || part.spansAnyOf(changing)) {
+                built.rest.addAll(part.pieces());
+            } else {
+                built.staged.add(new Staged(part, part.stage(core.disk())));
+            }
+        }
+        return built;
     }
 
     private static Map<Key, RowHead> headsAmong(RowView disk, Piece piece) {
@@ -211,27 +243,6 @@ final class Load {
                     return next[0] < wanted.size();
                 });
         return had;
-    }
-
-    private void add(List<Disk.Entry> entries, Shard shard, Row row) {
-        StoredRow stored = new StoredRow(
-                row, StoredRow.Logged.NEVER, row.cell().length >= core.limits().apartBytes());
-        entries.add(new Disk.Entry(Layout.rowKey(shard, row.key()), Layout.value(stored)));
-        if (stored.isApart()) {
-            entries.add(new Disk.Entry(Layout.cellKey(shard, row.key()), row.cell()));
-        }
-    }
-
-    /** The first cell that lies apart begins a second file. One file with both would span all other pieces of its shard. */
-    private List<Disk.StagedFile> stage(List<Disk.Entry> entries) {
-        int cut = 0;
-        while (cut < entries.size() && !Layout.isCellKey(entries.get(cut).key())) {
-            cut++;
-        }
-        return Stream.of(entries.subList(0, cut), entries.subList(cut, entries.size()))
-                .filter(it -> !it.isEmpty())
-                .map(core.disk()::stage)
-                .toList();
     }
 
     private CompletableFuture<Void> mergeOneByOne(List<Piece> pieces) {
