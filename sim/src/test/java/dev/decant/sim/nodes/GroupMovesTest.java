@@ -57,7 +57,8 @@ class GroupMovesTest {
         store.await(store.move("t", "cold", 4), Step.PURGED);
 
         List<TransferCalls.Load> loads = sent(TransferCalls.LOAD);
-        assertThat(loads.stream().flatMap(it -> it.unlogged().stream())).hasSize(100 * 6);
+        assertThat(loads.stream().flatMap(it -> TransferCalls.Packed.unpack(it.unlogged()).stream()))
+                .hasSize(100 * 6);
         assertThat(loads.stream().flatMap(it -> it.logged().stream())).isEmpty();
         assertThat(List.of(sent(TransferCalls.MEND), sent(TransferCalls.KEEP), sent(TransferCalls.HEADS)))
                 .allMatch(List::isEmpty);

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * The receiving side of {@link PieceSender}. A shard is filled once <em>this run</em> has verified all of its hashes. No mover's
@@ -72,10 +71,8 @@ final class PieceReceiver {
         if (requireUnsealed(load.shard()).state() == ShardState.FILLED) {
             return CompletableFuture.completedFuture(Outcome.DONE);
         }
-        long bytes = Stream.concat(load.unlogged().stream(), load.logged().stream())
-                .mapToLong(Pages::weightOf)
-                .sum();
-        requireRoom(bytes);
+        requireRoom(load.unlogged().length
+                + load.logged().stream().mapToLong(Pages::weightOf).sum());
         load.logged().forEach(row -> Pages.requireIntact(load.shard(), row));
         origins.put(load.shard(), originOf(run.shard(load.shard())).map(load.origin()::raise));
         CompletableFuture<Void> stored =
@@ -87,9 +84,10 @@ final class PieceReceiver {
     }
 
     private CompletableFuture<Void> storeUnlogged(Load load) {
-        return load.unlogged().isEmpty()
+        return load.unlogged().length == 0
                 ? Async.done()
-                : run.load(List.of(new Piece(load.shard(), load.unlogged())), load.pace());
+                : bench.work(Optional.empty(), () -> TransferCalls.Packed.unpack(load.unlogged()))
+                        .thenCompose(rows -> run.load(List.of(new Piece(load.shard(), rows)), load.pace()));
     }
 
     CompletableFuture<Outcome> verify(Verify verify, BooleanSupplier wanted) {

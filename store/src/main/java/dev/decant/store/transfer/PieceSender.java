@@ -98,7 +98,7 @@ final class PieceSender {
                 new Load(
                         send.to().shard(),
                         send.to().run(),
-                        byLogged.getOrDefault(false, List.of()),
+                        TransferCalls.Packed.pack(byLogged.getOrDefault(false, List.of())),
                         byLogged.getOrDefault(true, List.of()),
                         send.pace(),
                         rest.endingAt(size.end()),

@@ -15,6 +15,7 @@ import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tag;
+import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Network.Lane;
 import java.util.List;
 import java.util.Optional;
@@ -129,11 +130,25 @@ public final class TransferCalls {
         }
     }
 
-    /** @param origin whoever covers it has all of the unlogged rows */
+    /** Packing a piece's rows takes many milliseconds. So it is done once, and not on a loop, where clients would wait for it. */
+    public record Packed(@Tag(1) List<Row> rows) {
+        static byte[] pack(List<Row> rows) {
+            return Tagged.encode(new Packed(rows));
+        }
+
+        public static List<Row> unpack(byte[] bytes) {
+            return Tagged.decode(Packed.class, bytes).rows;
+        }
+    }
+
+    /**
+     * @param unlogged {@link Packed}
+     * @param origin whoever covers it has all of the unlogged rows
+     */
     public record Load(
             @Tag(1) Shard shard,
             @Tag(2) long run,
-            @Tag(3) List<Row> unlogged,
+            @Tag(3) byte[] unlogged,
             @Tag(4) List<Row> logged,
             @Tag(5) Optional<WorkPriority> pace,
             @Tag(6) HashRange range,
