@@ -202,12 +202,18 @@ class DocumentWritesTest {
         SimulatedProcess<ServerRole> restorer = deployment.servers().get(held);
         SimulatedProcess<ServerRole> rival = deployment.servers().get(1 - held);
         AtomicBoolean isFirst = new AtomicBoolean(true);
-        world.backend().onWrite(call -> {
-            if (call.caller() == restorer.machine()
-                    && call.toString().contains("directory")
-                    && isFirst.getAndSet(false)) {
-                restorer.machine().pause(Duration.ofMinutes(2).toNanos());
+        world.backend().setFaultInjector(call -> {
+            if (call.caller() != restorer.machine()
+                    || !call.toString().startsWith("write directory")
+                    || !isFirst.getAndSet(false)) {
+                return Optional.empty();
             }
+            // Its other calls are answered first, or they would time out in the pause.
+            world.timeline().after(Duration.ofMillis(50).toNanos(), () -> {
+                restorer.machine().pause(Duration.ofMinutes(2).toNanos());
+                world.backend().releaseParked();
+            });
+            return Optional.of(CallOutcome.PARKED);
         });
         CompletableFuture<TableStatus> ordered = createForRestore(restorer);
         world.runUntil(() -> !restorer.machine().isRunning(), Duration.ofSeconds(1));

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -36,6 +37,7 @@ class TokenRunsTest {
     private int refusals;
 
     @Test
+    @Tag("slow")
     void noSiteAcceptsARevokedTokenOrRefusesAGoodOne() {
         LongStream.rangeClosed(1, 60).forEach(seed -> new Run(seed).play());
 
@@ -84,7 +86,8 @@ class TokenRunsTest {
             }
             world.backend().setFaultRates(FaultRates.NONE);
             world.backend().heal();
-            world.runFor(Duration.ofMinutes(12));
+            world.backend().surfaceAll();
+            world.runFor(Duration.ofMinutes(1));
             for (Server server : servers) {
                 held.forEach(token -> expectSettled(server, token));
             }

@@ -1061,7 +1061,7 @@ class BatchTest {
         deployment.movers().forEach(mover -> mover.machine().crash());
         world.nodes().loseSiteCatalog(EAST);
         deployment.movers().forEach(SimulatedProcess::restart);
-        await(() -> world.nodes().unready().isEmpty());
+        world.runUntil(() -> world.nodes().unready().isEmpty(), Duration.ofMinutes(1));
         awaitPurged(TABLES);
 
         assertThat(tablesOn("cold")).isEqualTo(TABLES);

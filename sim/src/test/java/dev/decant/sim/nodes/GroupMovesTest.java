@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** What moves on the own store cost, in calls and rows, and how far the sites are said to agree. */
+/** What moves cost, in calls and rows, and how far the sites are said to agree. */
 class GroupMovesTest {
     private final StoreWorld store = new StoreWorld(1, "east", "west");
     private final List<SimulatedNetwork.Exchange> calls = new ArrayList<>();
