@@ -31,7 +31,7 @@ probe('a-return-costs-what-was-missed', async () => {
     const before = readBy([second, third]), began = Date.now();
     await start(first, 900);
     const seconds = (Date.now() - began) / 1000, read = readBy([first, second, third]) - before;
-    say(`${what}: it votes after ${seconds} s, and the three have read ${(read / 1e6).toFixed(0)} MB from files and sockets`);
+    say(`${what}: it votes after ${seconds} s, and the three have read ${(read / 1e6).toFixed(0)} MB from files and sockets, it alone ${(bytesRead(first) / 1e6).toFixed(0)}`);
     await kill(second);
     promise(await missing(path, [...keys, ...range(200).map(i => `k${i}`)], 30) === 0, `documents are missing after it was ${what}`);
     await start(second);

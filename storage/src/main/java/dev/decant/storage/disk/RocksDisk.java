@@ -31,6 +31,7 @@ final class RocksDisk implements Disk {
     private final SpaceReclaimer reclaimer;
     private final SmallFiles smallFiles;
     private final Scrubber scrubber;
+    private final CalmFlush calmFlush;
     private final FileWatch watch;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
@@ -49,6 +50,7 @@ final class RocksDisk implements Disk {
         this.reclaimer = new SpaceReclaimer(database, writer);
         this.smallFiles = new SmallFiles(database, SmallFiles.MANY);
         this.scrubber = new Scrubber(database);
+        this.calmFlush = new CalmFlush(database);
         this.watch = new FileWatch(database, writer);
         writer.start();
     }
@@ -216,6 +218,10 @@ final class RocksDisk implements Disk {
 
     SmallFiles smallFiles() {
         return smallFiles;
+    }
+
+    CalmFlush calmFlush() {
+        return calmFlush;
     }
 
     Scrubber scrubber() {

@@ -46,7 +46,7 @@ final class Upkeep implements AutoCloseable {
     private final File dataFolder;
     private final Room room;
     private final NoteFile note;
-    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(5, Pools.named("disk-upkeep"));
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(6, Pools.named("disk-upkeep"));
     private final Set<RocksDisk> halted = new HashSet<>();
     private long chargedBytes;
     private long countedRows;
@@ -77,6 +77,7 @@ final class Upkeep implements AutoCloseable {
         every(Duration.ofMillis(500), () -> forEachDisk(RocksDisk::lookForStall));
         every(Duration.ofMillis(500), this::paceCompaction);
         every(Duration.ofSeconds(10), this::mendNote);
+        every(Duration.ofSeconds(10), this::flushIfCalm);
         every(Duration.ofSeconds(1), this::watch);
         every(Duration.ofSeconds(2), this::measureLoad);
         every(Duration.ofSeconds(1), this::reclaim);
@@ -87,6 +88,12 @@ final class Upkeep implements AutoCloseable {
             note.mend();
         } catch (IOException e) {
             LOG.warn("cannot write its note again: {}", e.toString());
+        }
+    }
+
+    private void flushIfCalm() {
+        if (!budget.isHeld()) {
+            forEachDisk(disk -> disk.calmFlush().look());
         }
     }
 

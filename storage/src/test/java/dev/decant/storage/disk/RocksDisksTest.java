@@ -315,6 +315,20 @@ class RocksDisksTest {
     }
 
     @Test
+    void theBuffersAreFlushedOnceABurstIsOverAndNotBefore() throws IOException {
+        machine.close();
+        machine = new Machine(folder, 256 << 20);
+        RocksDisk disk = machine.open();
+        List<Long> files = new ArrayList<>();
+        for (int rows : List.of(2500, 0, 2500, 10)) {
+            await(disk.write(Rows.putAll(Rows.entries("a" + files.size(), rows))));
+            disk.calmFlush().look();
+            files.add(property(disk, "rocksdb.num-files-at-level0"));
+        }
+        assertThat(files).containsExactly(0L, 0L, 0L, 1L);
+    }
+
+    @Test
     void theLibraryIsUnpackedOnceAndAgainIfItIsDamaged() throws IOException {
         Path unpacked = RocksLibrary.unpackInto(folder);
         Path library = unpacked.resolve(Folders.names(unpacked).stream()
