@@ -68,6 +68,7 @@ tests:
       - {series: 'decant_node_files_set_aside{site="a", ring="hot", node="n1"}', values: 1+0x20}
       - {series: 'decant_node_files_set_aside{site="b", ring="hot", node="n2"}', values: 0+0x20}
       - {series: 'decant_events_total{site="b", event="shard-lost"}', values: 0+1x20}
+      - {series: 'decant_events_total{site="c", event="replicas-differed"}', values: 0+1x20}
       - {series: 'decant_agreement_age_seconds{site="a", placement="hot"}', values: 3000+60x20}
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
@@ -75,4 +76,5 @@ tests:
         exp_samples:
           - {labels: '{alertname="DecantReplicaSetAside", site="a"}', value: 1}
           - {labels: '{alertname="DecantShardLost", site="b"}', value: 1}
+          - {labels: '{alertname="DecantReplicasDiffered", site="c"}', value: 1}
           - {labels: '{alertname="DecantSitesDisagree"}', value: 1}

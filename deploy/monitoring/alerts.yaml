@@ -77,6 +77,12 @@ groups:
         annotations:
           summary: "A storage node in {{ $labels.site }} has found a replica damaged, and rebuilds it. Check the disk of the node that logged replica-set-aside."
 
+      - alert: DecantReplicasDiffered
+        expr: sum by (site) (increase(decant_events_total{event="replicas-differed"}[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A replica in {{ $labels.site }} lacked rows that no log accounts for, and has fetched them. Keep its node's log, and report it as a bug."
+
       - alert: DecantShardLost
         expr: sum by (site) (increase(decant_events_total{event="shard-lost"}[15m])) > 0
         labels: {severity: page}

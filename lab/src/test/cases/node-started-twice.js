@@ -13,7 +13,7 @@ function startOnCopy(p) {
   try { execFileSync('cp', ['-a', p.dataDir, `${p.dataDir}.copy`]); } finally { signal(p, 'SIGCONT'); }
   fs.writeFileSync(`${dir}/copy.json`, JSON.stringify({...config, data: `${p.dataDir}.copy`, address: `${p.address}:7001`, http: `${p.address}:7081`}));
   fs.writeFileSync(`${dir}/copy.args`, fs.readFileSync(`${dir}/conf/${p.name}/java.args`, 'utf8').replace(file, `${dir}/copy.json`));
-  const copy = spawn(java, [`@${dir}/copy.args`], {stdio: 'ignore'});
+  const copy = spawn(java, [`@${dir}/copy.args`], {stdio: ['ignore', ...range(2).map(() => fs.openSync(`${dir}/logs/copy.log`, 'a'))]});
   process.on('exit', () => copy.kill('SIGKILL'));
   return {url: `http://${p.address}:7081`, end: () => new Promise(done => copy.once('exit', done).kill('SIGKILL'))};
 }

@@ -12,11 +12,12 @@ probe('hanging-reads', async () => {
   await write(path, 'put', keys, () => ({x: noise(2000)}), 50);
   await flush(node);
   await stop([node], 'SIGTERM');
-  for (const file of tableFiles(node, /\.sst$/)) {
+  const files = tableFiles(node, /\.sst$/);
+  process.on('exit', () => spawnSync('umount', ['-l', ...files]));
+  for (const file of files) {
     const copy = `${dir}/${disks.length}.img`;
     fs.copyFileSync(file, copy);
     disks.push(await device(copy, file));
-    process.on('exit', () => spawnSync('umount', ['-l', file]));
   }
   await startAll([node]);
   await sleep(5);

@@ -157,6 +157,15 @@ public final class DirectStore implements AutoCloseable {
         return rows;
     }
 
+    /** Returns once that replica has synced it. */
+    public Call.Nothing writeOnlyTo(Holder holder, Shard shard, Row row) {
+        return ask(holder, ReplicaCalls.WRITE, new ReplicaCalls.Write(shard, List.of(row), true));
+    }
+
+    public List<Long> groupsOf(String placement) {
+        return loop.await(() -> store.directory().groupIdsFor(placement));
+    }
+
     public LogVector vectorOf(Holder holder) {
         return ask(holder, ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of()))
                 .vector();

@@ -194,18 +194,8 @@ class DamageIT extends SiteCases {
     void aReplicaThatMissedAFillDoesNotTakeADamagedFile() throws IOException {
         table.writeEverywhere();
         kill(c);
-        Move move = answerOf(() -> client(0)
-                .moves()
-                .start(table.name, MoveRequest.to("cold", 1).held(), table.name)
-                .execute());
-        await(
-                "the copy",
-                () -> answerOf(() -> client(0)
-                                        .moves()
-                                        .get(table.name, move.id())
-                                        .execute())
-                                .state()
-                        == Move.State.CONSISTENT);
+        Move move = table.startMove(MoveRequest.to("cold", 1).held());
+        awaitState(move, Move.State.CONSISTENT);
         table.watch(move.to().id());
         restart(a);
         harm(table.filesOn(a, ROWS), Harm.FLIPPED);

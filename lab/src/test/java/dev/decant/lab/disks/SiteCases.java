@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.client.DecantClient;
 import dev.decant.client.DecantException;
+import dev.decant.client.Move;
+import dev.decant.client.MoveRequest;
 import dev.decant.client.Op;
+import dev.decant.client.Table;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.ClusterShape;
@@ -15,6 +18,7 @@ import dev.decant.lab.faults.DirectStore;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.load.RetryingCalls;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Group;
@@ -29,8 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -102,35 +108,39 @@ abstract class SiteCases {
         awaitReady(a, b, c);
     }
 
-    /** A table of one shard, and what has been acknowledged of it. */
+    /** A table that begins with one shard, and what has been acknowledged of it. */
     final class Sample {
         final String name = "t" + ++tables;
         private final Map<String, String> documents = new LinkedHashMap<>();
-        private Shard shard;
-        private List<Holder> holders;
+        private final Map<Shard, List<Holder>> holders = new TreeMap<>();
 
         Sample(String placement) {
-            String storage = answerOf(
+            answerOf(
                             () -> client(0).tables().create(name, placement, 1).execute())
                     .primary()
                     .id();
-            answerOf(() -> client(1).tables().get(name).execute());
-            // Every replica has the shard before any fault comes.
+            answerOf(() -> client(0).tables().create(name, placement, 1).execute());
+            String storage = awaitPresent("its copy", () -> tried(() -> client(1).tables().get(name).execute()).map(Table::primary)).id();
             write(1);
             watch(storage);
+ awaitEverywhere();
         }
 
-        /** From now on its replicas are those of this copy. */
+        /** From now on its replicas are those of this copy, which the first node has. */
         void watch(String storage) {
-            await("a shard", () -> !shardsOf(storage).isEmpty());
-            shard = shardsOf(storage).get(0);
-            holders = answerOf(() -> store.holdersOf(shard.group()));
+            holders.clear();
+            await("all of its shards", () -> {
+                answerOf(() -> store.shardsOn(a)).stream()
+                        .filter(it -> it.storage().equals(storage))
+                        .forEach(shard -> holders.put(shard, answerOf(() -> store.holdersOf(shard.group()))));
+                return HashRange.union(
+                                holders.keySet().stream().map(Shard::range).toList())
+                        .equals(List.of(HashRange.ALL));
+            });
         }
 
-        private List<Shard> shardsOf(String storage) {
-            return answerOf(() -> store.shardsOn(a)).stream()
-                    .filter(it -> it.storage().equals(storage))
-                    .toList();
+        Move startMove(MoveRequest request) {
+            return answerOf(() -> client(0).moves().start(name, request, name).execute());
         }
 
         /** Puts that many documents, of which the first are new versions of those before, and waits until the other site has them. */
@@ -142,10 +152,12 @@ abstract class SiteCases {
                 documents.put("k" + i, "{\"x\":\"" + Base64.getEncoder().encodeToString(noise) + "\"}");
                 puts.add(Op.put(name, "k" + i, documents.get("k" + i)));
             }
-            await(
-                    "a write",
-                    () -> answerOf(() -> client(0).batch(puts).execute()).stream()
-                            .allMatch(Op.Result::succeeded));
+            for (List<Op> some : inBatches(puts)) {
+                await(
+                        "a write",
+                        () -> answerOf(() -> client(0).batch(some).execute()).stream()
+                                .allMatch(Op.Result::succeeded));
+            }
             await("the other site", () -> read(1).equals(Optional.of(List.copyOf(documents.values()))));
         }
 
@@ -166,7 +178,9 @@ abstract class SiteCases {
         Optional<List<String>> read(int site) {
             List<Op> gets =
                     documents.keySet().stream().map(key -> Op.get(name, key)).toList();
-            return tried(() -> client(site).batch(gets).execute())
+            return tried(() -> inBatches(gets).stream()
+                            .flatMap(some -> client(site).batch(some).execute().stream())
+                            .toList())
                     .filter(all -> all.stream().allMatch(it -> it.status() < 500))
                     .map(all -> all.stream()
                             .map(it -> it.succeeded() ? it.json() : "")
@@ -210,7 +224,9 @@ abstract class SiteCases {
         }
 
         List<Row> rowsOn(ClusterProcess node) {
-            return store.rowsOn(holderOn(node), shard);
+            return holders.keySet().stream()
+                    .flatMap(shard -> store.rowsOn(holderOn(node, shard), shard).stream())
+                    .toList();
         }
 
         List<Row> firstRowsOn(ClusterProcess node) {
@@ -233,15 +249,41 @@ abstract class SiteCases {
         }
 
         String group() {
-            return Group.nameOf(shard.group());
+            return Group.nameOf(shard().group());
         }
 
-        private Holder holderOn(ClusterProcess node) {
-            return holders.stream()
+        /** Its first. */
+        Shard shard() {
+            return holders.keySet().iterator().next();
+        }
+
+        Holder holderOn(ClusterProcess node) {
+            return holderOn(node, shard());
+        }
+
+        private Holder holderOn(ClusterProcess node, Shard shard) {
+            return holders.getOrDefault(shard, List.of()).stream()
                     .filter(it -> it.node().name().equals(node.name()))
                     .findAny()
                     .orElseThrow();
         }
+    }
+
+    private static List<List<Op>> inBatches(List<Op> ops) {
+        return IntStream.iterate(0, from -> from < ops.size(), from -> from + 100)
+                .mapToObj(from -> ops.subList(from, Math.min(ops.size(), from + 100)))
+                .toList();
+    }
+
+    void awaitState(Move move, Move.State state) {
+        await(
+                "a move to be " + state,
+                () -> answerOf(() -> client(0)
+                                        .moves()
+                                        .get(move.table(), move.id())
+                                        .execute())
+                                .state()
+                        == state);
     }
 
     DecantClient client(int site) {

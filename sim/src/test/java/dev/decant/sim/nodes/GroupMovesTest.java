@@ -10,8 +10,13 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
+import dev.decant.store.format.Group;
+import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
 import java.time.Instant;
@@ -110,6 +115,56 @@ class GroupMovesTest {
         full.forEach(node -> node.drive().setFull(false));
         store.await(move, Step.PURGED);
         store.end();
+    }
+
+    /** Or the group would be left with two replicas of the copy that stays. */
+    @Test
+    void aCopyWaitsForANearlyFullReplicaThoughAQuorumHasRoom() {
+        store.create("t", "hot", 1);
+        store.put("east", "t", "k", "1");
+        SimulatedNode full = store.world().nodes().nodesOf("cold", 1).get(0);
+        full.drive().setNearlyFull(true);
+
+        MoveStatus move = store.move("t", "cold", 1);
+        store.world().runFor(ofSeconds(60));
+
+        assertThat(store.ask(role -> role.moves().status("t", move.id()))
+                        .waitingFor()
+                        .orElse(""))
+                .contains(full.self().name(), "no room");
+        full.drive().setNearlyFull(false);
+        store.await(move, Step.PURGED);
+        store.end();
+    }
+
+    @Test
+    void aRowWithABadChecksumIsNotCopiedAndItsMoveSaysWhatToDo() {
+        store.create("t", "hot", 1);
+        Row good = Row.document(Key.of("damaged"), new Version(1, 1), new byte[10]);
+        byte[] cell = good.cell().clone();
+        cell[cell.length - 1]++;
+        Row bad = new Row(good.key(), good.micros(), cell);
+        store.world().runFor(ofSeconds(10));
+        for (SimulatedNode node : store.world().nodes().nodesOf("hot", 0)) {
+            for (LocalReplica replica : node.node().replicas()) {
+                replica.shards().stream()
+                        .filter(it -> !Group.isCatalog(it.shard().group()))
+                        .forEach(it -> replica.load(
+                                List.of(new LocalReplica.Piece(it.shard(), List.of(bad))), Optional.empty()));
+            }
+        }
+        store.world().runFor(ofSeconds(1));
+
+        MoveStatus move = store.move("t", "cold", 1);
+        store.world().runFor(ofSeconds(60));
+
+        assertThat(store.ask(role -> role.moves().status("t", move.id()))
+                        .waitingFor()
+                        .orElse(""))
+                .contains("bad checksum", "damaged");
+        store.put("east", "t", "damaged", "1");
+        store.await(move, Step.PURGED);
+        assertThat(store.get("east", "t", "damaged")).contains("1");
     }
 
     @Test

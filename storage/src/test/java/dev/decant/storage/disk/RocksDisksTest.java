@@ -1,6 +1,7 @@
 package dev.decant.storage.disk;
 
 import static dev.decant.storage.disk.Machine.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +72,20 @@ class RocksDisksTest {
         assertRefused(machine::open, "belongs to replica " + neighbour);
         Files.delete(machine.replica().resolve("identity"));
         assertRefused(machine::open, "belongs to replica " + neighbour);
+    }
+
+    @Test
+    void aFolderOfAnotherFormatIsNeitherUsedNorBuiltOn() throws IOException {
+        await(machine.open().close());
+        for (Path owned : List.of(machine.replica(), machine.data)) {
+            String text = new String(CheckedFile.read(owned.resolve("identity")).orElseThrow(), UTF_8);
+            new Identity(text.strip().replaceAll("[0-9]+$", "99")).putOn(owned);
+        }
+        List<Path> files = machine.files(".*");
+
+        assertRefused(machine::open, "in format 99");
+        assertRefused(() -> machine.disksOf("n1", machine.data), "in format 99");
+        assertThat(machine.files(".*")).isEqualTo(files);
     }
 
     @Test
@@ -203,6 +218,19 @@ class RocksDisksTest {
                 .isBetween(5_500_000L, 6_500_000L);
         assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("b"), Rows.bytes("c"))).isEqualTo(3 * 1007);
         assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("c"), Rows.LAST)).isZero();
+    }
+
+    @Test
+    void theFirstRowsOfARangeDoNotMisleadItsSize() {
+        RocksDisk disk = machine.open();
+        for (int i = 0; i < 100; i++) {
+            await(disk.write(Rows.put("a" + i, "marker")));
+        }
+        await(disk.write(Rows.putAll(Rows.entries("b", 3000))));
+        disk.database().flush();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("c", 17_000)))));
+
+        assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("a"), Rows.LAST)).isBetween(19_100_000L, 21_100_000L);
     }
 
     @Test

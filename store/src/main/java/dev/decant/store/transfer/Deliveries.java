@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * copy the whole shard from a neighbour. But a paused node must not hold up a move.
  */
 final class Deliveries {
+    /**
+     * A refusal that says this stops the fill, though a quorum has room: nothing else would keep moves from leaving tables on two
+     * replicas for good. A node that is quite full has failed, and is passed over like a dead one.
+     */
+    static final String NEARLY_FULL = "nearly full";
+
     /** Of each priority, so that work which is held does not stand before work which is not. */
     private static final int PIECES_IN_MEMORY = 4;
 
@@ -59,6 +65,10 @@ final class Deliveries {
         return delivery.done;
     }
 
+    private static boolean isNearlyFull(Throwable refusal) {
+        return String.valueOf(Async.cause(refusal).getMessage()).contains(NEARLY_FULL);
+    }
+
     private final class Delivery {
         final CompletableFuture<Void> done = new CompletableFuture<>();
         final long began = loop.nanos();
@@ -81,7 +91,7 @@ final class Deliveries {
                 boolean areSilent = awaited.stream()
                         .allMatch(it -> silent.contains(it.node().name()));
                 loop.after(areSilent ? took : grace.plus(took.multipliedBy(2)), this::goOn);
-            } else if (failure != null && lacking > awaited.size()) {
+            } else if (failure != null && (lacking > awaited.size() || isNearlyFull(failure))) {
                 done.completeExceptionally(failure);
             } else if (awaited.isEmpty()) {
                 done.complete(null);

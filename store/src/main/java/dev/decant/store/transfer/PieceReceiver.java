@@ -212,7 +212,9 @@ final class PieceReceiver {
         Disks.Space space = bench.ports().disks().space();
         long reserved = Math.min(MOST_RESERVED, (space.usedBytes() + space.freeBytes()) / 20);
         if (bytes > 0 && space.freeBytes() - bytes < reserved) {
-            throw new Unavailable("it has no room on its disk: " + (space.freeBytes() >> 20) + " MiB are free");
+            boolean isFull = space.freeBytes() < bench.limits().leastFreeBytes();
+            throw new Unavailable("it has no room on its disk, which is %s: %d MiB are free"
+                    .formatted(isFull ? "full" : Deliveries.NEARLY_FULL, space.freeBytes() >> 20));
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.decant.store.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
@@ -9,11 +10,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class GroupPlannerTest {
+    @Example
+    void aRingThatLacksASiteIsRefused() {
+        List<NodeRef> nodes =
+                List.of(new NodeRef("e", "east", "hot", "", ""), new NodeRef("w", "west", "cold", "", ""));
+
+        assertThatThrownBy(() -> new GroupPlanner(nodes, "hot", List.of("east", "west")))
+                .hasMessageContaining("ring hot has no node in west");
+    }
+
     @Property(seed = "1")
     void aGroupSpansItsRacksAndEqualRacksGetEqualShares(
             @ForAll @IntRange(min = 1, max = 24) int count, @ForAll @IntRange(min = 1, max = 4) int racks) {
