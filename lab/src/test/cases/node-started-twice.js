@@ -11,11 +11,11 @@ function startOnCopy(p) {
   const [java] = commandOf(p), file = `${dir}/conf/${p.name}/node.json`, config = JSON.parse(fs.readFileSync(file, 'utf8'));
   signal(p, 'SIGSTOP');
   try { execFileSync('cp', ['-a', p.dataDir, `${p.dataDir}.copy`]); } finally { signal(p, 'SIGCONT'); }
-  fs.writeFileSync(`${dir}/copy.json`, JSON.stringify({...config, data: `${p.dataDir}.copy`, address: `${p.address}:7001`, http: `${p.address}:7081`}));
+  fs.writeFileSync(`${dir}/copy.json`, JSON.stringify({...config, data: `${p.dataDir}.copy`, address: `${p.address}:7900`, http: `${p.address}:7980`}));
   fs.writeFileSync(`${dir}/copy.args`, fs.readFileSync(`${dir}/conf/${p.name}/java.args`, 'utf8').replace(file, `${dir}/copy.json`));
   const copy = spawn(java, [`@${dir}/copy.args`], {stdio: ['ignore', ...range(2).map(() => fs.openSync(`${dir}/logs/copy.log`, 'a'))]});
   process.on('exit', () => copy.kill('SIGKILL'));
-  return {url: `http://${p.address}:7081`, end: () => new Promise(done => copy.once('exit', done).kill('SIGKILL'))};
+  return {url: `http://${p.address}:7980`, end: () => new Promise(done => copy.once('exit', done).kill('SIGKILL'))};
 }
 
 probe('node-started-twice', async () => {

@@ -115,10 +115,6 @@ abstract class SiteCases {
         private final Map<Shard, List<Holder>> holders = new TreeMap<>();
 
         Sample(String placement) {
-            answerOf(
-                            () -> client(0).tables().create(name, placement, 1).execute())
-                    .primary()
-                    .id();
             answerOf(() -> client(0).tables().create(name, placement, 1).execute());
             String storage = awaitPresent("its copy", () -> tried(() -> client(1).tables().get(name).execute()).map(Table::primary)).id();
             write(1);
