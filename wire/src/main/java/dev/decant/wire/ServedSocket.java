@@ -94,7 +94,6 @@ final class ServedSocket extends FramedSocket {
     private void greet(Hello hello) {
         room = listener.welcome(this, hello).orElse(null);
         if (room == null) {
-            LOG.atWarn().addKeyValue("from", from.getHostAddress()).log("a caller showed a wrong secret");
             send(Kind.FAILURE, 0, "it does not accept this secret".getBytes(UTF_8), false);
             channel().flush();
             end("the secret is wrong");
@@ -205,7 +204,7 @@ final class ServedSocket extends FramedSocket {
     @Override
     void onEnd(String why) {
         LOG.atDebug().addKeyValue("from", from).addKeyValue("detail", why).log("a connection ended");
-        listener.forget(this);
+        listener.forget(this, room == null);
         if (room != null) {
             room.add(-arrivingBytes);
             for (Request request : waiting) {

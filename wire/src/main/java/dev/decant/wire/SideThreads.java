@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 /** For the steps of a new connection that would hold up the loop. A full queue ends that connection. */
 final class SideThreads {
     static final Executor HANDSHAKES = pool("handshake", 2);
+    static final Executor SLOW_HANDSHAKES = pool("slow-handshake", 1);
     static final Executor LOOKUPS = pool("lookup", 4);
 
     private SideThreads() {}

@@ -24,9 +24,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's port for calls. The service hears only from callers that have shown the deployment's credentials. */
 public final class WireListener implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger("wire");
+    private static final Duration WARN_EVERY = Duration.ofSeconds(10);
     private static final Duration TICK = Duration.ofMillis(500);
     private static final int MOST_STRANGERS = 512;
     private static final int MOST_CONNECTIONS = 16_384;
@@ -38,7 +42,10 @@ public final class WireListener implements AutoCloseable {
     private final Map<Lane, LaneRoom> rooms = new EnumMap<>(Lane.class);
     private final Lobby<ServedSocket> lobby = new Lobby<>(MOST_STRANGERS);
     private final Set<ServedSocket> sockets = new HashSet<>();
+    private final Suspects suspects = new Suspects();
     private volatile @Nullable Channel port;
+    private long wrongSecrets;
+    private long warnedAt;
 
     /** @throws IllegalArgumentException if the credentials' files cannot be used */
     public WireListener(NettyLoop loop, WireCredentials credentials, Network.Service service) {
@@ -95,7 +102,7 @@ public final class WireListener implements AutoCloseable {
         ServedSocket socket =
                 new ServedSocket(this, service, channel.remoteAddress().getAddress());
         tls.ifPresent(context -> channel.pipeline()
-                .addLast(Dialer.patient(context.newHandler(channel.alloc(), SideThreads.HANDSHAKES))));
+                .addLast(Dialer.patient(context.newHandler(channel.alloc(), suspects.handshakeOf(socket.from(), channel::isOpen)))));
         channel.pipeline().addLast(socket);
         sockets.add(socket);
         lobby.enter(socket.from(), socket).ifPresent(other -> other.end("too many strangers are waiting"));
@@ -104,13 +111,29 @@ public final class WireListener implements AutoCloseable {
     /** The room of the caller's lane, if its proof is good. */
     Optional<LaneRoom> welcome(ServedSocket socket, Hello hello) {
         if (proofs.stream().noneMatch(proof -> MessageDigest.isEqual(proof, hello.proof()))) {
+            warnOfWrongSecret(socket);
             return Optional.empty();
         }
+        suspects.clear(socket.from());
         lobby.leave(socket.from(), socket);
         return Optional.of(requireNonNull(rooms.get(hello.lane())));
     }
 
-    void forget(ServedSocket socket) {
+    /** Seldom, or a stranger could fill the log's disk. */
+    private void warnOfWrongSecret(ServedSocket socket) {
+        if (wrongSecrets++ == 0 || loop.nanos() - warnedAt > WARN_EVERY.toNanos()) {
+            warnedAt = loop.nanos();
+            LOG.atWarn()
+                    .addKeyValue("from", socket.from().getHostAddress())
+                    .addKeyValue("times", wrongSecrets)
+                    .log("a caller showed a wrong secret");
+        }
+    }
+
+    void forget(ServedSocket socket, boolean wasStranger) {
+        if (wasStranger) {
+            suspects.add(socket.from());
+        }
         lobby.leave(socket.from(), socket);
         sockets.remove(socket);
     }

@@ -123,7 +123,7 @@ class GroupMovesTest {
         store.create("t", "hot", 1);
         store.put("east", "t", "k", "1");
         SimulatedNode full = store.world().nodes().nodesOf("cold", 1).get(0);
-        full.drive().setNearlyFull(true);
+        full.drive().setCrowded(true);
 
         MoveStatus move = store.move("t", "cold", 1);
         store.world().runFor(ofSeconds(60));
@@ -132,7 +132,7 @@ class GroupMovesTest {
                         .waitingFor()
                         .orElse(""))
                 .contains(full.self().name(), "no room");
-        full.drive().setNearlyFull(false);
+        full.drive().setCrowded(false);
         store.await(move, Step.PURGED);
         store.end();
     }

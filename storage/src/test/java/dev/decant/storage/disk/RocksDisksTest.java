@@ -21,7 +21,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -231,6 +235,54 @@ class RocksDisksTest {
         await(disk.ingest(List.of(disk.stage(Rows.entries("c", 17_000)))));
 
         assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("a"), Rows.LAST)).isBetween(19_100_000L, 21_100_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void randomWritesIngestsPurgesAndRestartsLoseNoRowAndBringNoneBack(int seed) {
+        Random random = new Random(seed);
+        NavigableMap<String, String> expected = new TreeMap<>();
+        RocksDisk disk = machine.open();
+        for (int step = 0; step < 120; step++) {
+            String shard = "s" + random.nextInt(5);
+            switch (random.nextInt(7)) {
+                case 0, 1 -> {
+                    String key = "%s%06d".formatted(shard, random.nextInt(400));
+                    await(disk.write(Rows.put(key, "step " + step)));
+                    expected.put(key, "step " + step);
+                }
+                case 2 -> {
+                    List<Disk.Entry> entries = Rows.entries(shard, 200 + random.nextInt(200));
+                    await(disk.ingest(List.of(disk.stage(entries))));
+                    expected.putAll(Rows.of(entries));
+                }
+                case 3 -> {
+                    await(disk.write(new DiskBatch().deleteRange(Column.ROWS, Rows.bytes(shard), Rows.bytes(shard + "z"))));
+                    disk.reclaim(Column.ROWS, Rows.bytes(shard), Rows.bytes(shard + "z"));
+                    expected.subMap(shard, shard + "z").clear();
+                }
+                case 4 -> disk.database().flush();
+                case 5 -> machine.disks.upkeep().reclaim();
+                default -> {
+                    machine.restart(random.nextBoolean());
+                    disk = machine.open();
+                }
+            }
+            assertThat(Rows.in(disk).equals(expected)).as("after step %d", step).isTrue();
+        }
+    }
+
+    @Test
+    void aDiskWhoseWritesAllEndIsNotStalled() {
+        RocksDisk disk = machine.open();
+
+        for (int look = 0; look < 3 * SyncWriter.LOOKS_AT_A_STALL; look++) {
+            CompletableFuture<Void> write = disk.write(Rows.putAll(Rows.entries("a", 20)));
+            disk.lookForStall();
+            await(write);
+        }
+
+        assertThat(machine.failure).isNotDone();
     }
 
     @Test
