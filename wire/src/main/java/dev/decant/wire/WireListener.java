@@ -102,7 +102,8 @@ public final class WireListener implements AutoCloseable {
         ServedSocket socket =
                 new ServedSocket(this, service, channel.remoteAddress().getAddress());
         tls.ifPresent(context -> channel.pipeline()
-                .addLast(Dialer.patient(context.newHandler(channel.alloc(), suspects.handshakeOf(socket.from(), channel::isOpen)))));
+                .addLast(Dialer.patient(
+                        context.newHandler(channel.alloc(), suspects.handshakeOf(socket.from(), channel::isOpen)))));
         channel.pipeline().addLast(socket);
         sockets.add(socket);
         lobby.enter(socket.from(), socket).ifPresent(other -> other.end("too many strangers are waiting"));

@@ -116,10 +116,14 @@ abstract class SiteCases {
 
         Sample(String placement) {
             answerOf(() -> client(0).tables().create(name, placement, 1).execute());
-            String storage = awaitPresent("its copy", () -> tried(() -> client(1).tables().get(name).execute()).map(Table::primary)).id();
+            String storage = awaitPresent(
+                            "its copy",
+                            () -> tried(() -> client(1).tables().get(name).execute())
+                                    .map(Table::primary))
+                    .id();
             write(1);
             watch(storage);
- awaitEverywhere();
+            awaitEverywhere();
         }
 
         /** From now on its replicas are those of this copy, which the first node has. */

@@ -20,12 +20,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class RocksDisksTest {
@@ -257,7 +257,8 @@ class RocksDisksTest {
                     expected.putAll(Rows.of(entries));
                 }
                 case 3 -> {
-                    await(disk.write(new DiskBatch().deleteRange(Column.ROWS, Rows.bytes(shard), Rows.bytes(shard + "z"))));
+                    await(disk.write(
+                            new DiskBatch().deleteRange(Column.ROWS, Rows.bytes(shard), Rows.bytes(shard + "z"))));
                     disk.reclaim(Column.ROWS, Rows.bytes(shard), Rows.bytes(shard + "z"));
                     expected.subMap(shard, shard + "z").clear();
                 }
