@@ -611,3 +611,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1600](1600-cassandra-leaves-the-tree.md) Cassandra leaves the tree, and what its tests found in the new store.
 - [1660](1660-the-cases-about-sites-on-the-own-store.md) The cases about sites, moves and the catalog, on the own store: four faults, and each old test's successor.
 - [1700](1700-the-simulator-runs-only-the-real-store.md) The simulator runs only the real store: each old story and test, and its successor.
+- [1680](1680-what-real-disks-found.md) What real disks found: the last of a disk, hung reads, and files that hold no rows.
+- [1681](1681-the-successors-of-the-tests-of-disks.md) The successors of the tests of disks.
