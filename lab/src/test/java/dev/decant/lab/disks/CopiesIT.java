@@ -40,9 +40,10 @@ class CopiesIT extends SiteCases {
     void findTheGroups() {
         coldGroups = String.join(
                 "|",
-                answerOf(() -> store.groupsOf("cold")).stream()
+                answerOf(() -> store.groupsOf("cold@hot")).stream()
                         .map(Group::nameOf)
                         .toList());
+        assertThat(coldGroups).isNotEmpty();
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
@@ -55,6 +56,14 @@ record KeyRange(Column column, byte[] from, byte[] to) {
 
     /** About how much of the files and the write buffers it takes, deleted rows included. */
     long storedBytes(Database database) {
+        return approximate(database, SizeApproximationFlag.INCLUDE_MEMTABLES);
+    }
+
+    private long fileBytes(Database database) {
+        return approximate(database);
+    }
+
+    private long approximate(Database database, SizeApproximationFlag... besideFiles) {
         return isEmpty()
                 ? 0
                 : database.use(rocks -> {
@@ -64,12 +73,31 @@ record KeyRange(Column column, byte[] from, byte[] to) {
                                         database.handle(column),
                                         List.of(new Range(start, end)),
                                         SizeApproximationFlag.INCLUDE_FILES,
-                                        SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+                                        besideFiles)[0];
                     }
                 });
     }
 
-    /** Exact for a small range. Of a large one it reads the first rows, and takes the rest to be stored as densely. */
+    /** RocksDB's own estimate of a write buffer can be out ten times over, so the rows there are counted. */
+    private long bufferedBytes(Database database) {
+        return database.use(rocks -> {
+            long bytes = 0;
+            byte[] none = new byte[0];
+            try (Slice end = new Slice(to);
+                    ReadOptions options = new ReadOptions();
+                    RocksIterator rows = rocks.newIterator(
+                            database.handle(column),
+                            options.setIterateUpperBound(end).setReadTier(ReadTier.MEMTABLE_TIER))) {
+                for (rows.seek(from); rows.isValid(); rows.next()) {
+                    bytes += rows.key(none) + rows.value(none);
+                }
+                rows.status();
+            }
+            return bytes;
+        });
+    }
+
+    /** Exact for a small range. Of a large one it reads the first rows, and takes its other files to be as dense as theirs. */
     long bytesBeforeCompression(Database database) {
         AtomicLong read = new AtomicLong();
         AtomicReference<byte[]> last = new AtomicReference<>(from);
@@ -81,9 +109,11 @@ record KeyRange(Column column, byte[] from, byte[] to) {
             return read.get();
         }
         byte[] end = requireNonNull(last.get());
-        long sample = new KeyRange(column, from, Arrays.copyOf(end, end.length + 1)).storedBytes(database);
-        double expansion = sample == 0 ? 1 : (double) read.get() / sample;
-        return Math.max(read.get(), (long) (expansion * storedBytes(database)));
+        KeyRange sample = new KeyRange(column, from, Arrays.copyOf(end, end.length + 1));
+        long fromFiles = read.get() - sample.bufferedBytes(database);
+        long inFiles = sample.fileBytes(database);
+        double expansion = inFiles == 0 || fromFiles < SAMPLE_BYTES / 16 ? 1 : (double) fromFiles / inFiles;
+        return Math.max(read.get(), (long) (expansion * fileBytes(database)) + bufferedBytes(database));
     }
 
     /** Writes its files again. False if a hold, or the closing, has cut it short. */

@@ -225,6 +225,14 @@ class RocksDisksTest {
     }
 
     @Test
+    void rowsThatAreStillInMemoryAreCountedExactly() {
+        RocksDisk disk = machine.open();
+        await(disk.write(Rows.putAll(Rows.entries("a", 2500))));
+
+        assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("a"), Rows.LAST)).isEqualTo(2500 * 1007);
+    }
+
+    @Test
     void theFirstRowsOfARangeDoNotMisleadItsSize() {
         RocksDisk disk = machine.open();
         for (int i = 0; i < 100; i++) {
