@@ -56,24 +56,21 @@ record KeyRange(Column column, byte[] from, byte[] to) {
 
     /** About how much of the files and the write buffers it takes, deleted rows included. */
     long storedBytes(Database database) {
-        return approximate(database, SizeApproximationFlag.INCLUDE_MEMTABLES);
+        return approximate(database, SizeApproximationFlag.INCLUDE_FILES, SizeApproximationFlag.INCLUDE_MEMTABLES);
     }
 
     private long fileBytes(Database database) {
-        return approximate(database);
+        return approximate(database, SizeApproximationFlag.INCLUDE_FILES);
     }
 
-    private long approximate(Database database, SizeApproximationFlag... besideFiles) {
+    private long approximate(Database database, SizeApproximationFlag... places) {
         return isEmpty()
                 ? 0
                 : database.use(rocks -> {
                     try (Slice start = new Slice(from);
                             Slice end = new Slice(to)) {
                         return rocks.getApproximateSizes(
-                                        database.handle(column),
-                                        List.of(new Range(start, end)),
-                                        SizeApproximationFlag.INCLUDE_FILES,
-                                        besideFiles)[0];
+                                        database.handle(column), List.of(new Range(start, end)), places)[0];
                     }
                 });
     }
