@@ -599,7 +599,7 @@ paths:
       operationId: holdBackground
       summary: Hold this site's background work
       description: >-
-        Within a second, and for so long, the answering server's site does no copying, comparing, repairing, compacting or
+        Within a second, and for so long, the answering server's site does no copying, comparing, compacting or
         reclaiming. No move enters `mirroring`; those already there go on to `promoted`. Flushes and a
         node's catching up go on too. A later call replaces it, so `0s` ends it.
       x-role: operator

@@ -50,7 +50,7 @@ function placementCard(status) {
     Tables: ({ tables }) => number(tables),
     Data: (placement) => bytes(placement.bytes),
     "Disk, all sites": disk,
-    "Repaired up to": ({ agreedUpTo, agreementWaitingFor }) =>
+    "Sites agree up to": ({ agreedUpTo, agreementWaitingFor }) =>
       ago(agreedUpTo) + (agreementWaitingFor ? `, waiting for ${agreementWaitingFor}` : ""),
   };
   return card("Placements", "tables and data are counted now and then", grid(placements, columns, "No placements."));

@@ -57,7 +57,7 @@ public final class SiteVerbs {
                         now.waitingFor().isEmpty() ? null : "waiting for " + String.join(", ", now.waitingFor())));
         change.terminal()
                 .note("This may have lost " + losses
-                        + ". `decant repair start` spreads what only some sites have of that.");
+                        + ". What only some sites have of that reaches the others by itself.");
         change.show(after, SiteVerbs::summary);
     }
 

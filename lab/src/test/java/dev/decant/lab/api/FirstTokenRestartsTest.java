@@ -47,10 +47,10 @@ class FirstTokenRestartsTest {
     }
 
     @Test
-    void aRevocationThatACutKeptFromASiteIsSentAgain() {
+    void aRevocationThatACutKeptFromASiteReachesIt() {
         start("one", "east", "first");
         world.backend().cutOff(1, true, true);
-        Tokens east = start("one", "east", null);
+        start("one", "east", null);
         world.backend().cutOff(1, false, false);
 
         world.runFor(Duration.ofSeconds(5));

@@ -35,7 +35,6 @@ public final class MoveReconciler {
 
     static final Optional<Duration> AT_ONCE = Optional.of(Duration.ZERO);
 
-    private final Ports ports;
     private final ProtocolLoop loop;
     private final Settings settings;
     private final Limits limits;
@@ -59,7 +58,6 @@ public final class MoveReconciler {
             StepWatchdog watchdog,
             BackgroundControl background,
             BatchGate batches) {
-        this.ports = ports;
         this.loop = ports.loop();
         this.lostDeletions = new LostDeletions(ports, settings, catalogAccess);
         this.batchingDelay = batchingDelay;
