@@ -59,12 +59,14 @@ const tellToGoOn = node => spawnSync('./decant', ['node', 'go-on', '--config', `
 const filesOf = (node, pattern) => fs.readdirSync(node.dataDir, {recursive: true}).filter(name => pattern.test(name))
   .map(name => ({name, bytes: fs.statSync(`${node.dataDir}/${name}`, {throwIfNoEntry: false})?.size ?? 0}));
 
-/** Whether each of the texts is in one of the node's write-ahead logs. */
-function hasLogged(node, texts) {
-  const logs = filesOf(node, /\.log$/).map(({name}) => fs.readFileSync(`${node.dataDir}/${name}`));
-  // A block of the log may end within a text, so each is written twice.
-  return texts.every(text => logs.some(bytes => bytes.includes(text)));
+/** Those of the texts that are in the node's write-ahead logs. A flush may remove a log at any moment. */
+function loggedOf(node, texts) {
+  const read = name => { try { return fs.readFileSync(`${node.dataDir}/${name}`); } catch { return ''; } };
+  const logs = filesOf(node, /\.log$/).map(({name}) => read(name));
+  return texts.filter(text => logs.some(bytes => bytes.includes(text)));
 }
+const hasLogged = (node, texts) => loggedOf(node, texts).length === texts.length;
+/** A block of the log may end within a text, so a document has it twice. */
 const traceable = text => ({first: text, second: text});
 
-module.exports = {lose, stateOf, retire, interruptFence, replace, keepDisk, startAll, filesOf, hasLogged, traceable};
+module.exports = {lose, stateOf, retire, interruptFence, replace, keepDisk, startAll, filesOf, loggedOf, hasLogged, traceable};

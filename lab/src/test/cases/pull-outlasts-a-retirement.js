@@ -4,33 +4,38 @@
 'use strict';
 const {fs, of, east, west, sleep, decant, must, range, say, noise, until, table, nameOf, write, kill, listens, starting, documents, promise, probe} = require('./lib');
 const {log, signal, within} = require('./lib-returning-node');
-const {retire, replace, filesOf} = require('./lib-sites');
+const {retire, replace, filesOf, loggedOf, traceable} = require('./lib-sites');
 
 probe('pull-outlasts-a-retirement', async () => {
   const [emptied] = of('storage', east.site, 'hot'), [source] = of('storage', west.site, 'hot'), path = await table('t'), keys = range(1000).map(i => `k${i}`);
-  const megabytes = () => filesOf(emptied, /\.(log|sst)$/).reduce((sum, file) => sum + file.bytes / 1e6, 0);
+  const megabytes = pattern => filesOf(emptied, pattern).reduce((sum, file) => sum + file.bytes / 1e6, 0);
+  const logged = () => loggedOf(emptied, keys.map(key => `only-${key}.`));
+  // What a flush has taken out of the logs is in files, where a document takes at least 75 KB.
+  const arrived = inLogs => inLogs.length + Math.floor(megabytes(/\.sst$/) / 0.075);
   await replace(emptied);
-  await write(path, 'put', keys, () => ({x: noise(100000)}), 5, west);
+  await write(path, 'put', keys, key => ({...traceable(`only-${key}.`), x: noise(100000)}), 5, west);
   await kill(of('mover', west.site)[0]);
   decant('cluster', 'lag', 'hot', '2s'); // The pull then takes several slow rounds.
   decant(...starting(emptied));
-  await until(240, 'no pull began', () => fs.existsSync(emptied.dataDir) && megabytes() > 0.5);
+  await until(240, 'no pull began', () => fs.existsSync(emptied.dataDir) && megabytes(/\.(log|sst)$/) > 0.5);
 
-  let before;
+  let before, inTime;
   signal(source, 'SIGSTOP');
   try {
     await sleep(5);
-    must(megabytes() < 70, 'the pull ended too soon');
+    must(arrived(logged()) < 700, 'the pull ended too soon');
     await retire(west.site);
-    before = megabytes();
+    before = logged();
+    inTime = arrived(before);
   } finally { signal(source, 'SIGCONT'); }
-  say(west.site, `is retired, and its node wakes. ${before.toFixed(1)} MB had arrived`);
+  say(west.site, `is retired, and its node wakes. ${inTime} documents had arrived`);
 
   promise(await within(180, () => listens(emptied)), 'the node still waits for the retired site');
   await sleep(20);
-  promise(megabytes() < before + 0.09, `${(megabytes() - before).toFixed(1)} MB have arrived after the retirement`);
+  const late = logged().filter(it => !before.includes(it));
+  promise(!late.length, `${late.length} documents have arrived after the retirement`);
   decant('repair', 'reopen', nameOf(path), '--yes');
   let found;
   await until(120, 'reads fail', () => documents(path).then(all => found = Object.keys(all), () => false));
-  promise(found.length * 0.1 <= before, `${found.length} documents of 0.1 MB that only the retired site had are here, but ${before.toFixed(1)} MB had arrived in time`);
+  promise(found.length <= inTime, `${found.length} documents that only the retired site had are here, but ${inTime} had arrived in time`);
 });
