@@ -16,6 +16,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
+import dev.decant.store.port.Network;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
@@ -50,6 +51,23 @@ class GroupMovesTest {
                                 && it.address().matches("west-(hot|cold).*"))
                         .count())
                 .isBetween(1L, 9L * tables.size() / 5);
+    }
+
+    @Test
+    void manyCreationsShareTheirCallsToTheCatalog() {
+        List<String> tables = IntStream.range(0, 500).mapToObj(it -> "t" + it).toList();
+        watch();
+
+        store.ask(role ->
+                Async.map(tables, table -> role.tables().create(table, "hot", 1, Optional.empty(), "operator")));
+        store.world().runFor(ofSeconds(20));
+
+        // Alone, each takes over a hundred, which queue in front of the leases' calls.
+        assertThat(calls.stream()
+                        .filter(it -> it.address().contains("catalog")
+                                && it.call().kind().lane() == Network.Lane.CLIENT)
+                        .count())
+                .isBetween(1L, 20L * tables.size());
     }
 
     @Test

@@ -40,7 +40,7 @@ final class CatalogStore implements MetadataStore {
 
     private final ProtocolLoop loop;
     private final Quorums quorums;
-    private final QuorumRows rows;
+    private final SharedCalls calls;
     private final CharterSource charters;
     private final StoreLimits limits;
     private final String site;
@@ -57,7 +57,7 @@ final class CatalogStore implements MetadataStore {
     CatalogStore(ProtocolLoop loop, Quorums quorums, QuorumRows rows, CharterSource charters, StoreLimits limits) {
         this.loop = loop;
         this.quorums = quorums;
-        this.rows = rows;
+        this.calls = new SharedCalls(loop, quorums, rows, limits);
         this.charters = charters;
         this.limits = limits;
         this.site = quorums.peers().site();
@@ -91,7 +91,7 @@ final class CatalogStore implements MetadataStore {
     private CompletableFuture<Void> store(String where, MetadataPartition partition, List<Row> lines) {
         return charters.get().thenCompose(charter -> {
             Shard shard = shardOf(charter, where, partition);
-            return rows.write(where, shard, lines, true)
+            return calls.write(where, shard, lines, true)
                     .thenRun(() -> pollsOf(shard.group())
                             .hasWritten(Lines.start(partition.name()).hash()));
         });
@@ -261,19 +261,17 @@ final class CatalogStore implements MetadataStore {
     }
 
     private Side quorumOf(String where, Lines.Read read) {
-        long group = read.shard().group();
-        CompletableFuture<List<Answer<Lines.Page>>> answers = where.equals(site)
-                ? quorums.askFew(group, read.partition().hashCode(), Lines.READ, read, read)
-                        .thenApply(this::noteTime)
-                : quorums.askAll(group, where, Lines.READ, read);
-        return new Side(where, answers, lacking -> rows.write(where, read.shard(), lacking, false));
+        CompletableFuture<List<Answer<Lines.Page>>> answers =
+                calls.read(where, read).thenApply(quorum -> where.equals(site) ? noteTime(quorum) : quorum);
+        return new Side(where, answers, lacking -> calls.write(where, read.shard(), lacking, false));
     }
 
     private Side alone(Holder holder, Lines.Read read) {
         Peers peers = quorums.peers();
         return new Side(
                 holder.site(),
-                peers.call(holder, Lines.READ, read, limits.callTimeout()).thenApply(List::of),
+                peers.call(holder, Lines.READ, new Lines.Reads(List.of(read)), limits.callTimeout())
+                        .thenApply(answer -> SharedCalls.pagesAt(0, List.of(answer))),
                 lacking -> peers.call(
                         holder,
                         ReplicaCalls.WRITE,

@@ -11,8 +11,10 @@ import dev.decant.store.port.StoreLimits;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.ReplicaSnapshot;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A catalog replica's side of {@link CatalogStore}: it reads partitions, and forgets the rows that have ended or been erased. */
@@ -29,10 +31,10 @@ public final class LineKeeper {
     private Key swept;
     private boolean isForgetting;
 
-    private record Reading(Lines.Page page, List<RowHead> dead) {}
+    private record Reading<T>(T found, List<RowHead> dead) {}
 
-    private interface Reader {
-        Reading read(ReplicaSnapshot snapshot, long now, long longAgo);
+    private interface Reader<T> {
+        Reading<T> read(ReplicaSnapshot snapshot, long now, long longAgo);
     }
 
     private LineKeeper(LocalReplica replica, NodePorts ports, StoreLimits limits) {
@@ -50,13 +52,13 @@ public final class LineKeeper {
         replica.handlers()
                 .on(
                         Lines.READ,
-                        (site, read) ->
-                                keeper.look((snapshot, now, longAgo) -> keeper.read(snapshot, read, now, longAgo)));
+                        (site, reads) ->
+                                keeper.look((snapshot, now, longAgo) -> keeper.readAll(snapshot, reads, now, longAgo)));
         keeper.sweepLater();
         LineWatchers.serve(replica, ports.loop());
     }
 
-    private CompletableFuture<Lines.Page> look(Reader reader) {
+    private <T> CompletableFuture<T> look(Reader<T> reader) {
         long now = ports.loop().wallMicros();
         long longAgo = slowClock.micros();
         return replica.snapshot()
@@ -65,11 +67,27 @@ public final class LineKeeper {
                         .whenComplete((read, failure) -> snapshot.close()))
                 .thenApply(reading -> {
                     forget(reading.dead);
-                    return reading.page;
+                    return reading.found;
                 });
     }
 
-    private Reading read(ReplicaSnapshot snapshot, Lines.Read read, long now, long longAgo) {
+    private Reading<Lines.Pages> readAll(ReplicaSnapshot snapshot, Lines.Reads reads, long now, long longAgo) {
+        List<Lines.Page> pages = new ArrayList<>();
+        Set<RowHead> dead = new LinkedHashSet<>();
+        long bytes = 0;
+        for (int next = 0; next < reads.reads().size() && bytes < limits.pageBytes(); next++) {
+            Reading<Lines.Page> one = read(snapshot, reads.reads().get(next), now, longAgo);
+            pages.add(one.found);
+            dead.addAll(one.dead);
+            bytes += one.found.rows().stream()
+                    .mapToLong(row -> row.bytes() + ROW_OVERHEAD_BYTES)
+                    .sum();
+        }
+        return new Reading<>(
+                new Lines.Pages(pages), dead.stream().limit(MOST_FORGOTTEN).toList());
+    }
+
+    private Reading<Lines.Page> read(ReplicaSnapshot snapshot, Lines.Read read, long now, long longAgo) {
         Key start = Lines.start(read.partition());
         Sieve sieve = new Sieve(now, read.isFleeting() ? now : longAgo);
         List<Row> rows = sieve.erasures(snapshot, start);
@@ -93,21 +111,20 @@ public final class LineKeeper {
             }
             return true;
         });
-        return new Reading(new Lines.Page(rows, page.next), sieve.dead);
+        return new Reading<>(new Lines.Page(rows, page.next), sieve.dead);
     }
 
     /** Reads find most dead rows. This finds those of the partitions that nobody reads any more. */
     private void sweepLater() {
         ports.loop().after(limits.erasuresLast().dividedBy(30), () -> {
             if (replica.isOpen()) {
-                Async.bestEffort(look(this::sweep)
-                                .thenAccept(page -> swept = page.next().orElse(Key.first(0))))
+                Async.bestEffort(look(this::sweep).thenAccept(next -> swept = next.orElse(Key.first(0))))
                         .thenRun(this::sweepLater);
             }
         });
     }
 
-    private Reading sweep(ReplicaSnapshot snapshot, long now, long longAgo) {
+    private Reading<Optional<Key>> sweep(ReplicaSnapshot snapshot, long now, long longAgo) {
         List<Row> rows = new ArrayList<>();
         long[] bytes = {0};
         snapshot.scan(shard, swept, HashRange.ALL.to(), row -> {
@@ -129,7 +146,7 @@ public final class LineKeeper {
         Optional<Key> next = rows.size() < 2
                 ? Optional.empty()
                 : Optional.of(rows.get(rows.size() - 1).key());
-        return new Reading(new Lines.Page(List.of(), next), sieve.dead);
+        return new Reading<>(next, sieve.dead);
     }
 
     private void forget(List<RowHead> dead) {

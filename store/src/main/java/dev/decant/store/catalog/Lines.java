@@ -18,8 +18,8 @@ import java.util.Optional;
  * which outranks a value of the same stamp. Every row says when it ends, and each replica hides it then.
  */
 public final class Lines {
-    static final Call<Read, Page> READ =
-            new Call<>(40, "read-lines", Call.Callee.VOTER, Network.Lane.CLIENT, Read.class, Page.class);
+    static final Call<Reads, Pages> READ =
+            new Call<>(40, "read-lines", Call.Callee.VOTER, Network.Lane.CLIENT, Reads.class, Pages.class);
     /** Answers once one of the partitions has changed, or its patience has run out. */
     static final Call<Watch, Changed> WATCH =
             new Call<>(41, "watch-lines", Call.Callee.VOTER, Network.Lane.STREAM, Watch.class, Changed.class);
@@ -45,6 +45,11 @@ public final class Lines {
      * @param next the first key that it says nothing of, if it ended early
      */
     record Page(@Tag(1) List<Row> rows, @Tag(2) Optional<Key> next) {}
+
+    record Reads(@Tag(1) List<Read> reads) {}
+
+    /** @param pages of the first reads, in their order: at least one, and no more once they have a page's worth of bytes */
+    record Pages(@Tag(1) List<Page> pages) {}
 
     /** The partitions go by their hashes. The run and the count are those of the last answer. */
     record Watch(
