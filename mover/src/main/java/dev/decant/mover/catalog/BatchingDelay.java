@@ -5,13 +5,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * How many tables a process is working on. A statement costs about twenty times what a row in it does, so with many
- * tables a call waits briefly for others to share its statement. With one table it does not wait.
+ * How many tables a process is working on. A request to a node costs far more than a row in it does, so with many
+ * tables a call waits briefly for others to share its request. With one table it does not wait.
  */
 public final class BatchingDelay {
     private static final int FEW = 4;
     private static final int MANY = 64;
     private static final int BATCHES_A_STEP = 6;
+    private static final int CHORES_A_PERIOD = 16;
 
     private final Supplier<Duration> longest;
     private int size;
@@ -36,6 +37,11 @@ public final class BatchingDelay {
     /** About how much longer all that gathering makes one step of a move. */
     public Duration step() {
         return gather().multipliedBy(BATCHES_A_STEP);
+    }
+
+    /** The period of a chore that each table has. It grows with their number, so that all of them together do it no more often. */
+    public Duration shareOut(Duration period) {
+        return period.multipliedBy(Math.max(1, size / CHORES_A_PERIOD));
     }
 
     /** How long to gather: not at all among few, and longest among many. */

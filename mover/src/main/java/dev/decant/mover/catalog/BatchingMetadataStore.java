@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** A metadata store that holds calls back for the {@link BatchingDelay} and lets them go together, so that they can share statements. */
+/** A metadata store that holds calls back for the {@link BatchingDelay} and lets them go together, so that they can share requests. */
 public final class BatchingMetadataStore implements MetadataStore {
     private final ProtocolLoop loop;
     private final MetadataStore metadata;

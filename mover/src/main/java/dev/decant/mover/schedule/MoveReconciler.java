@@ -331,8 +331,9 @@ public final class MoveReconciler {
             // With many moves under way the other sites are slow for a good reason, and to ask again would only add to
             // their work.
 
-            if (job.isTimeToSend(
-                    limits.sendAgainAfter().plus(batchingDelay.step().multipliedBy(3)))) {
+            if (job.isTimeToSend(batchingDelay
+                    .shareOut(limits.sendAgainAfter())
+                    .plus(batchingDelay.step().multipliedBy(3)))) {
                 // Ours may not have reached them, or theirs us. Only the write gets through a one-way cut.
                 Async.bestEffort(catalogAccess
                         .factWriter()

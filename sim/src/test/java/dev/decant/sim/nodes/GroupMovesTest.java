@@ -10,6 +10,7 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
@@ -68,6 +69,21 @@ class GroupMovesTest {
                                 && it.call().kind().lane() == Network.Lane.CLIENT)
                         .count())
                 .isBetween(1L, 20L * tables.size());
+    }
+
+    @Test
+    void manyTablesThatWaitForASiteDoNotFloodTheCatalog() {
+        int[] sentAgain = {0};
+        store.world()
+                .listen((machine, event, subject, detail) -> sentAgain[0] += event == Event.FACTS_SENT_AGAIN ? 1 : 0);
+        List<String> tables = IntStream.range(0, 500).mapToObj(it -> "t" + it).toList();
+        store.world().backend().cutOff(1, true, true);
+
+        store.ask(role ->
+                Async.map(tables, table -> role.tables().create(table, "hot", 1, Optional.empty(), "operator")));
+        store.world().runFor(ofMinutes(4));
+
+        assertThat(sentAgain[0]).isBetween(tables.size(), 3 * tables.size());
     }
 
     @Test

@@ -39,6 +39,7 @@ public final class PacedWorkers implements Workers {
     private final WorkBudget budget;
     private final LongSupplier threadCpuNanos;
     private final ExecutorService urgent;
+    private final ExecutorService foremost;
     private final ExecutorService ordinary;
     private final ExecutorService idle;
     private final Semaphore freeThreads;
@@ -54,6 +55,7 @@ public final class PacedWorkers implements Workers {
         // More than the cores, since some always wait for the disk.
         int threads = cores + 1;
         urgent = Pools.of("work-now", 2 * threads, MOST_QUEUED);
+        foremost = Pools.of("work-ahead", threads, MOST_QUEUED);
         ordinary = Pools.of("work-paced", threads, threads);
         idle = Pools.of(
                 task -> Pools.named("work-idle").newThread(() -> {
@@ -71,6 +73,11 @@ public final class PacedWorkers implements Workers {
     @Override
     public <T> CompletableFuture<T> now(Supplier<T> work) {
         return Pools.call(urgent, work, loop);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> ahead(Supplier<T> work) {
+        return Pools.call(foremost, work, loop);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -43,6 +44,18 @@ class PacedWorkersTest {
 
         workers.follow(new BackgroundPolicy(0, 0, 2, 0));
         assertThat(held).map(CompletableFuture::join).hasSize(6).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void whatLeasesRestOnWaitsForNoPage() {
+        CompletableFuture<String> disk = new CompletableFuture<>();
+        List<CompletableFuture<String>> pages =
+                Stream.generate(() -> workers.now(disk::join)).limit(100).toList();
+
+        assertThat(workers.ahead(() -> "lease").join()).isEqualTo("lease");
+
+        disk.complete("page");
+        assertThat(pages).map(CompletableFuture::join).containsOnly("page");
     }
 
     /** Two pieces run at once, so the first two may begin before any cost is known. */

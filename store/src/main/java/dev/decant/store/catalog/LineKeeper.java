@@ -5,6 +5,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.NodePorts;
 import dev.decant.store.port.StoreLimits;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A catalog replica's side of {@link CatalogStore}: it reads partitions, and forgets the rows that have ended or been erased. */
 public final class LineKeeper {
@@ -62,13 +64,19 @@ public final class LineKeeper {
         long now = ports.loop().wallMicros();
         long longAgo = slowClock.micros();
         return replica.snapshot()
-                .thenCompose(snapshot -> ports.workers()
-                        .now(() -> reader.read(snapshot, now, longAgo))
+                .thenCompose(snapshot -> beside(() -> reader.read(snapshot, now, longAgo))
                         .whenComplete((read, failure) -> snapshot.close()))
                 .thenApply(reading -> {
                     forget(reading.dead);
                     return reading.found;
                 });
+    }
+
+    /** A site's own catalog holds its leases. */
+    private <T> CompletableFuture<T> beside(Supplier<T> work) {
+        return shard.group() == Group.CATALOG
+                ? ports.workers().now(work)
+                : ports.workers().ahead(work);
     }
 
     private Reading<Lines.Pages> readAll(ReplicaSnapshot snapshot, Lines.Reads reads, long now, long longAgo) {

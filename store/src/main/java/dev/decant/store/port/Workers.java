@@ -14,6 +14,11 @@ public interface Workers {
     /** For what a client, a stream or a join waits for. It is not paced, and goes on during a hold. */
     <T> CompletableFuture<T> now(Supplier<T> work);
 
+    /** The same, for the little that leases rest on. Behind a backlog of pages, every server of the site would lose its lease. */
+    default <T> CompletableFuture<T> ahead(Supplier<T> work) {
+        return now(work);
+    }
+
     /** Runs a short piece of work once the budget and any hold allow, however long that takes, and charges for it. */
     <T> CompletableFuture<T> paced(WorkPriority priority, Supplier<T> work);
 
