@@ -33,7 +33,7 @@ final class NodeCommands {
         this.stage = stage;
         this.traps = traps;
         store = stage.world().nodes();
-        wire = new WireTraps(store);
+        wire = stage.wire();
     }
 
     void run(StoryCommand words) {

@@ -25,8 +25,7 @@ public final class Story {
     /** How the last line begins if a check has failed. */
     public static final String BROKEN = "  BROKEN ";
 
-    /** No trap can stop the pulls that have reached their senders before the story begins. */
-    private static final Duration FIRST_PULLS_END = Duration.ofSeconds(10);
+    private static final Duration START_UP = Duration.ofSeconds(10);
 
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(20);
 
@@ -87,7 +86,7 @@ public final class Story {
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
         }
-        world.runFor(FIRST_PULLS_END);
+        world.runFor(START_UP);
     }
 
     private void act(StoryCommand words) {

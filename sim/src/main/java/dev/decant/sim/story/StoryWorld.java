@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** Where a story plays: a world with no random faults, one table, production's limits, and the same checks as a random run. */
-record StoryWorld(World world, Deployment deployment, InvariantChecker invariantChecker, Client client) {
+record StoryWorld(
+        World world, Deployment deployment, InvariantChecker invariantChecker, Client client, WireTraps wire) {
     static final String TABLE = "t";
 
     private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {}
@@ -26,7 +27,10 @@ record StoryWorld(World world, Deployment deployment, InvariantChecker invariant
     static StoryWorld of(long seed, StoryCommand deploy) {
 
         List<String> sites = List.of(deploy.word(1).split(","));
-        World world = founded(seed, sites, deploy);
+        World world = empty(seed, sites, deploy);
+        // Before the first pull, which may wait at its sender for long.
+        WireTraps wire = new WireTraps(world.nodes());
+        world.found();
 
         Limits limits = new StoryLimits(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
@@ -36,16 +40,14 @@ record StoryWorld(World world, Deployment deployment, InvariantChecker invariant
                 new Deployment.Shape(
                         deploy.number("servers", 2), deploy.number("movers", 1), Duration.ofSeconds(10), limits));
         InvariantChecker invariantChecker = new InvariantChecker(deployment);
-        return new StoryWorld(world, deployment, invariantChecker, new Client(invariantChecker));
+        return new StoryWorld(world, deployment, invariantChecker, new Client(invariantChecker), wire);
     }
 
-    private static World founded(long seed, List<String> sites, StoryCommand deploy) {
+    private static World empty(long seed, List<String> sites, StoryCommand deploy) {
         NodeLimits limits = new NodeLimits(
                 deploy.number("log-bytes", Integer.MAX_VALUE),
                 deploy.number("file-bytes", StoreLimits.STANDARD.leastFileBytes()));
-        World world = new World(seed, sites, OwnStore.Shape.of(Group.FULL_SEATS, limits));
-        world.found();
-        return world;
+        return new World(seed, sites, OwnStore.Shape.of(Group.FULL_SEATS, limits));
     }
 
     static Pattern patternOf(String names) {
