@@ -48,7 +48,7 @@ const inputs = {
 const writes = async () => isSecure ? (await command(['doc', 'put', 'kept', 'key', '{}'])).exit === 0 : (await call(east, 'PUT', '/v1/tables/kept/docs/key', {})).status === 200;
 
 async function playStrangers() {
-  decant('table', 'create', 'kept');
+  decant('table', 'create', 'kept', '--placement', 'hot', '--shards', '1');
   for (const [name, play] of Object.entries(inputs)) {
     const logged = log(node).length;
     await play();
