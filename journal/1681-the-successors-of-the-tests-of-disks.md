@@ -9,7 +9,7 @@ The old tests are those of commit 3cafaf5e. A name in lower case is a scripted c
 | `power-loss`, `power-loss-control` | The same. The control syncs the write-ahead logs every 10 s, through a preloaded library. No folder may be set aside |
 | `power-loss-undoes-compaction` | The same name. It cuts the power once each input has been deleted |
 | `stalled-disk`, `stalled-disk-ends-node`, `full-disks-recover` | The same. A stalled node may no longer end |
-| `catch-up-needs-a-second-disk`, `cut-between-two-sites-fills-the-disks`, `empty-disk-and-slow-clock` | The same, without the steps for hints. The first gets one start, and not three |
+| `catch-up-needs-a-second-disk`, `cut-between-two-sites-fills-the-disks`, `empty-disk-and-slow-clock` | The same, without the steps for hints. The first gets one start, and not three, and waits for compaction before it sizes the disk |
 | `old-volume-and-run-folder`, `old-volumes-and-no-witness`, `old-volumes-in-a-new-container` | `old-volumes-and-a-witness`, and the same two. There is no `run.dir` |
 | `old-commit-logs-and-reboot` | `old-logs-and-reboot` |
 | `clock-set-back-hides-damage`, `commit-log-deleted-while-running`, `sstable-deleted-while-running`, `unopened-sstable-is-skipped` | `clock-set-back-hides-damage`, `log-deleted-while-running`, `rows-deleted-while-running`, `unopened-file-is-skipped`, now in CI |
@@ -23,8 +23,6 @@ The old tests are those of commit 3cafaf5e. A name in lower case is a scripted c
 
 New are `full-of-its-own-rows`, `unreadable-sector` and `node-started-twice`.
 
-In the cases that use `forget`, the third node is awaited until its replicas vote, and not until it is ready.
-
 ## On real nodes, in `lab`
 
 | old | successor, or why it is gone |
@@ -35,7 +33,7 @@ In the cases that use `forget`, the third node is awaited until its replicas vot
 | a log, or an SSTable, deleted before a kill | `aFileThatIsDeletedJustBeforeAKillIsMissed` |
 | a part of the schema lost, and damaged system tables and hints | `aNodeStartsWithoutItsOwnFilesAndItsCatalogs` |
 | two of an emptied node's schema | Gone: there is no schema. An emptied node that lacks the catalog is not ready, in `StoreWorldTest` |
-| a neighbour's files, a neighbour's disk, and a disk swapped during a pull | `aNodeWithItsNeighboursReplicasKeepsItsOwnPlace`, `aReplicaRefusesItsNeighboursFolder`, `aNodeRefusesItsNeighboursDisk`, `aDiskThatIsSwappedDuringAJoinVouchesForNothing` |
+| a neighbour's files, a neighbour's disk, and a disk swapped during a pull | `ForeignDisksIT`, which also has a neighbour's replica, and a folder of Cassandra's |
 | `RestartsIT`: all but three | The same in `RestartsIT`, with "log" for "change log" |
 | two old disks that a witness can tell, and two that none can | One test, since nobody tells: each join beside a replica that does not vote covers the other site |
 | two old disks that their neighbour finds out in a cut | `twoOldDisksAfterARebootInACutMakeNoQuorumWithAnIntactThird`. The third votes by its proof, and not on an operator's word |

@@ -1,6 +1,6 @@
 // Shared by the cases about a node whose data folder is put back. Not a case itself.
 'use strict';
-const {fs, execFileSync, of, sleep, decant, range, until, table, write, start, kill, listens, reboot, starting, promise} = require('./lib'), {within, hasVoters, missing} = require('./lib-returning-node');
+const {fs, execFileSync, of, sleep, decant, range, until, table, write, start, kill, listens, reboot, starting, promise} = require('./lib'), {within, missing} = require('./lib-returning-node');
 
 /**
  * An older volume is mounted in the data folder's place. The only other node that has the 200 documents is dead.
@@ -21,8 +21,8 @@ async function mountOldVolumes({witnessed, newContainer}) {
   fs.rmSync(first.dataDir, {recursive: true});
   fs.renameSync(`${first.dataDir}.old`, first.dataDir);
   if (newContainer) reboot(first);
-  [third, first].forEach(p => decant(...starting(p)));
-  await until(180, 'the third node does not vote', () => hasVoters(third));
+  await start(third);
+  decant(...starting(first));
   const early = await missing(path, keys, await within(60, () => listens(first)) ? 90 : 10);
   promise(!early, `${early} of 200 acknowledged documents are 404: the node voted at once`);
   await start(second);

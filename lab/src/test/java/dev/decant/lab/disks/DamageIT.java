@@ -2,11 +2,9 @@ package dev.decant.lab.disks;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.client.Move;
 import dev.decant.client.MoveRequest;
-import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.lab.faults.ProcessLogs;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +54,11 @@ class DamageIT extends SiteCases {
             Arrays.fill(bytes, from, to, (byte) 0);
             Files.write(file, bytes, WRITE);
         }
+    }
+
+    @BeforeEach
+    void rebuildTheFirstNode() {
+        rebuild(a);
     }
 
     /** The files of rows have one version of each document, and the write-ahead log has a later one of half of them. */
@@ -138,20 +142,17 @@ class DamageIT extends SiteCases {
         harm(table.filesOn(a, ROWS), harm);
 
         table.assertIsOn(a);
-        rebuild(a);
     }
 
     /** The two files have the same keys, and their blocks at the same offsets. */
     @Test
     void anOlderFilesContentUnderARunningNodeIsNotBelieved() throws IOException {
-        rebuild(a);
         byte[] older = Files.readAllBytes(writeAndFlush(a));
         Path newer = writeAndFlush(a);
 
         Files.write(newer, older, WRITE);
 
         table.assertIsOn(a);
-        rebuild(a);
     }
 
     @Test
@@ -178,11 +179,12 @@ class DamageIT extends SiteCases {
 
     @Test
     void damageThatANeighboursCatchUpMeetsIsNotPassedOnAndEndsNoProcess() throws IOException {
+        rebuild(b);
         Harm.FLIPPED.apply(writeAndFlush(b));
         ProcessLogs logs = logOf(b);
 
         pause(c);
-        emptyAndStart(a);
+        loseReplicasAndStart(a);
         await("the damage to be met", () -> !logs.events(SET_ASIDE).isEmpty());
         resume(c);
 
@@ -199,11 +201,12 @@ class DamageIT extends SiteCases {
         table.watch(move.to().id());
         restart(a);
         harm(table.filesOn(a, ROWS), Harm.FLIPPED);
+        ProcessLogs source = logOf(a);
         ProcessLogs logs = logOf(c);
 
         pause(b);
         start(c);
-        await("the damage to be met", () -> tried(() -> table.rowsOn(a)).isEmpty());
+        await("the damage to be met", () -> !source.events(SET_ASIDE).isEmpty());
         resume(b);
 
         table.assertIsOn(c, a);
@@ -225,122 +228,6 @@ class DamageIT extends SiteCases {
         table.write(1);
     }
 
-    @Test
-    void aNodeWithItsNeighboursReplicasKeepsItsOwnPlace() throws IOException {
-        table.writeEverywhere();
-        Path copy = snapshot(a);
-        table.write(50);
-        kill(b);
-        DataFolderFaults.delete(Path.of(b.dataDir(), "replicas"));
-        Files.move(copy.resolve("replicas"), Path.of(b.dataDir(), "replicas"));
-        DataFolderFaults.delete(copy);
-
-        startAlone(b);
-
-        table.assertIsOn(a);
-    }
-
-    @Test
-    void aReplicaRefusesItsNeighboursFolder() throws IOException {
-        table.writeEverywhere();
-        kill(b);
-        DataFolderFaults folder = new DataFolderFaults(table.folderOn(b));
-        Path own = folder.snapshot();
-        pause(a);
-        folder.putBack(new DataFolderFaults(table.folderOn(a)).snapshot());
-        resume(a);
-        List<Path> foreign = folder.files(".*");
-        ProcessLogs logs = logOf(b);
-        try {
-            start(b);
-            await(
-                    "the refusal",
-                    () -> logs.contain("belongs to replica " + table.folderOn(a).getFileName()));
-
-            assertThat(tried(() -> table.rowsOn(b))).isEmpty();
-            assertThat(folder.files(".*")).isEqualTo(foreign);
-        } finally {
-            kill(b);
-            folder.putBack(own);
-        }
-    }
-
-    @Test
-    void aNodeRefusesItsNeighboursDisk() {
-        assertRefuses(b, snapshot(a), "belongs to node " + a.name());
-    }
-
-    @Test
-    void aNodeRefusesAFolderOfCassandrasAndNamesTheUpgrade() throws IOException {
-        Path old = Files.createDirectories(cluster.dir().resolve("old"));
-        Files.createDirectories(old.resolve("commitlog"));
-        Files.writeString(old.resolve("commitlog/CommitLog-7-1.log"), "rows");
-
-        assertRefuses(b, old, "decant upgrade");
-    }
-
-    private void assertRefuses(ClusterProcess node, Path disk, String why) {
-        kill(node);
-        DataFolderFaults folder = new DataFolderFaults(node);
-        Path own = folder.snapshot();
-        folder.putBack(disk);
-        List<Path> foreign = folder.files(".*");
-        try {
-            start(node);
-
-            assertThatThrownBy(() -> awaitReady(node))
-                    .isInstanceOf(ClusterException.class)
-                    .hasMessageContaining(why);
-            assertThat(folder.files(".*")).isEqualTo(foreign);
-        } finally {
-            kill(node);
-            folder.putBack(own);
-        }
-    }
-
-    /** The simulation tries every timing. This tries one, and cannot fail by missing it. */
-    @Test
-    void aDiskThatIsSwappedDuringAJoinVouchesForNothing() {
-        Path old = snapshot(c);
-        kill(b);
-        table.write(100);
-        cluster.cut(a.site());
-        kill(a);
-        // The one that missed the rows must not get them by following.
-        pause(c);
-        start(b);
-        ProcessLogs logs = logOf(a);
-        emptyAndStart(a);
-        await("its join", () -> logs.contain("catching up"));
-        pause(b);
-        kill(c);
-        new DataFolderFaults(c).putBack(old);
-        start(c);
-        cluster.awaitReadyFor(Duration.ofSeconds(10), c.name());
-        resume(b);
-
-        // Long enough for the two to have vouched for each other.
-        cluster.awaitReadyFor(Duration.ofSeconds(15), a.name());
-        table.assertIsOnOrRefused(a);
-        table.assertIsOnOrRefused(c);
-        cluster.heal();
-        table.assertIsRead();
-    }
-
-    /** Nobody can give it a row until it has answered or refused. Then it must come back by itself, with all of them. */
-    private void startAlone(ClusterProcess node) {
-        ClusterProcess[] others =
-                List.of(a, b, c).stream().filter(it -> !it.equals(node)).toArray(ClusterProcess[]::new);
-        cluster.cut(node.site());
-        pause(others);
-        start(node);
-        table.assertIsOnOrRefused(node);
-        resume(others);
-        cluster.heal();
-        table.assertIsOn(node);
-        awaitReady(node);
-    }
-
     /** Gives the file that has the table's rows. */
     private Path writeAndFlush(ClusterProcess node) {
         table.writeEverywhere();
@@ -358,9 +245,9 @@ class DamageIT extends SiteCases {
         awaitReady(node);
     }
 
-    /** So that the next case meets no damage that is left over. */
+    /** It then has no damage that another case has left, and too few files for a compaction to replace any. */
     private void rebuild(ClusterProcess node) {
-        emptyAndStart(node);
+        loseReplicasAndStart(node);
         awaitReady(node);
     }
 

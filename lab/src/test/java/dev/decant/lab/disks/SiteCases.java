@@ -314,10 +314,25 @@ abstract class SiteCases {
         List.of(nodes).forEach(node -> cluster.awaitReady(node.name()));
     }
 
-    void emptyAndStart(ClusterProcess node) {
+    /** It keeps its note, so it needs no catalog to know what it should hold. */
+    void loseReplicasAndStart(ClusterProcess node) {
         kill(node);
-        cluster.emptyDisk(node.name());
+        DataFolderFaults.delete(Path.of(node.dataDir(), "replicas"));
         start(node);
+    }
+
+    /** Nobody can give it a row until it has answered or refused. Then it must come back by itself, with all of them. */
+    void startAlone(ClusterProcess node) {
+        ClusterProcess[] others =
+                List.of(a, b, c).stream().filter(it -> !it.equals(node)).toArray(ClusterProcess[]::new);
+        cluster.cut(node.site());
+        pause(others);
+        start(node);
+        table.assertIsOnOrRefused(node);
+        resume(others);
+        cluster.heal();
+        table.assertIsOn(node);
+        awaitReady(node);
     }
 
     /** What a snapshot of the running node's volume would hold. */

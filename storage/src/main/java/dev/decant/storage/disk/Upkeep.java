@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -31,8 +32,6 @@ final class Upkeep implements AutoCloseable {
     private static final long NANOS_PER_BYTE = 10;
 
     private static final long LEAST_BYTES_PER_SECOND = 4 << 20;
-    private static final long LEAST_ROOM_TO_COMPACT = 16 << 20;
-    private static final int LOOKS_BETWEEN_TRIES = 20;
 
     /** With less room than this, write buffers of some size are flushed, since their rows count twice until then. */
     private static final long TIGHT_BYTES = 64 << 20;
@@ -48,10 +47,10 @@ final class Upkeep implements AutoCloseable {
     private final NoteFile note;
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(6, Pools.named("disk-upkeep"));
     private final Set<RocksDisk> halted = new HashSet<>();
+    private final CompactionTurns<RocksDisk> turns = new CompactionTurns<>();
     private long chargedBytes;
     private long countedRows;
     private long countedAt = System.nanoTime();
-    private int looksHaltedForRoom;
     private volatile Disks.Load load = Disks.Load.NONE;
 
     /** @param disks a view of those that are open */
@@ -135,14 +134,15 @@ final class Upkeep implements AutoCloseable {
         chargedBytes += compacted;
         budget.charge(compacted * NANOS_PER_BYTE);
         boolean isHeld = budget.isHeld();
-        boolean lacksRoom = lacksRoomToCompact();
+        room.measure();
+        turns.look(room.usableBytes(), List.copyOf(disks), Upkeep::isCompacting);
         AtomicBoolean isAnyFarBehind = new AtomicBoolean();
         halted.removeIf(RocksDisk::isClosing);
-        if (isHeld || lacksRoom || compacted > 0 || !halted.isEmpty()) {
+        if (isHeld || turns.isShort() || compacted > 0 || !halted.isEmpty()) {
             forEachDisk(disk -> {
                 boolean isFarBehind = isFarBehind(disk.database());
                 isAnyFarBehind.compareAndSet(false, isFarBehind);
-                if (lacksRoom || (isHeld && !isFarBehind)) {
+                if (!turns.allows(disk) || (isHeld && !isFarBehind)) {
                     if (halted.add(disk)) {
                         disk.database().run(RocksDB::abortAllCompactions);
                     }
@@ -157,14 +157,12 @@ final class Upkeep implements AutoCloseable {
         engine.paceCompaction(Math.min(safe, isAnyFarBehind.get() ? RocksEngine.UNLIMITED : allowed));
     }
 
-    /** Nobody can say beforehand how much a compaction will write. One that is halted deletes that, and is tried again later. */
-    private boolean lacksRoomToCompact() {
-        room.measure();
-        if (room.usableBytes() < LEAST_ROOM_TO_COMPACT) {
-            looksHaltedForRoom = LOOKS_BETWEEN_TRIES;
+    private static boolean isCompacting(RocksDisk disk) {
+        try {
+            return disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
+        } catch (DiskFailure told) {
+            return false;
         }
-        looksHaltedForRoom = Math.max(0, looksHaltedForRoom - 1);
-        return looksHaltedForRoom > 0;
     }
 
     private static boolean isFarBehind(Database database) {

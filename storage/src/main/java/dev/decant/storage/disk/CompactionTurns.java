@@ -1,0 +1,38 @@
+package dev.decant.storage.disk;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which disks have the room to compact. Nobody knows beforehand how much a compaction will write, so all are halted once
+ * the room is nearly gone, which deletes what they wrote. For a while they then take turns, or they would only meet again.
+ */
+final class CompactionTurns<D> {
+    static final long LEAST_ROOM_BYTES = 16 << 20;
+    static final int LOOKS_OF_A_REST = 20;
+    static final int LOOKS_IN_TURNS = 1200;
+
+    private int looksSinceShortage = LOOKS_IN_TURNS;
+    private int turns;
+    private @Nullable D turn;
+
+    /** One thread calls it, twice a second. */
+    void look(long usableBytes, List<D> disks, Predicate<D> isCompacting) {
+        looksSinceShortage = usableBytes < LEAST_ROOM_BYTES ? 0 : Math.min(LOOKS_IN_TURNS, looksSinceShortage + 1);
+        if (looksSinceShortage < LOOKS_OF_A_REST || !isShort() || disks.isEmpty()) {
+            turn = null;
+        } else if (turn == null || !disks.contains(turn) || !isCompacting.test(turn)) {
+            turns = (turns + 1) % disks.size();
+            turn = disks.get(turns);
+        }
+    }
+
+    boolean isShort() {
+        return looksSinceShortage < LOOKS_IN_TURNS;
+    }
+
+    boolean allows(D disk) {
+        return !isShort() || disk.equals(turn);
+    }
+}
