@@ -31,6 +31,10 @@ An old topology may list the ring `builder`. Rendering it as an ordinary ring wo
 | `DamageCases`, `RestartCases`, and the tests of `node/` | Their faults can still happen, and have successors among the cases and in `storage/` |
 | `LargeRowCases`, `SiteCases` | `LargeReadsTest`, `DocumentCases`, and the cases about retirements |
 | `BulkOnNodesIT`, `CassandraStoreIT`, the contracts of `BulkTransfer`, `ChangeLog` and the rest of `RowStore`; the tests of `bulk/`, `mover.copy`, `purge` and `repair`; `RingTest`, `RingHealthTest`, `PassedTimeTest`, `ProcessRestartTest`, and `MergeTest`'s on the last carry | Dropped with their code |
+| `DirectReadsTest`, `RequestHedgerTest`, `ReadMemoryBudgetTest` | `QuorumsTest` and `LargeReadsTest` |
+| `CatalogRestartsTest`, `RequiredSettingTest` | Dropped with stock rings. A site's catalog that may have forgotten a lease now shuts itself |
+| `RowsContract`'s and `CassandraRowsContract`'s tests of settling, gathering, look-ups and purges | Dropped with those methods of `RowStore` |
+| `MoveAdvisorTest.proposesNoMoveToTheBuilders…` | `TopologyFileTest.buildersOfAnOlderTopologyHoldNoTables` |
 | `SilentSitesTest.aSiteIsUpgraded…`, `BatchTest.aDriverWritesNoPause…` | Dropped: two releases no longer share a catalog |
 | The tests of tokens and the audit record | The same checks, without the movers' settling and resending, which following has replaced |
 

@@ -122,24 +122,6 @@ class MoveAdvisorTest {
         assertThat(moves(advisor().drain("hot", Optional.empty()))).containsExactly("a hot-new");
     }
 
-    @Test
-    void proposesNoMoveToTheBuildersAndDrainsThem() {
-        placement("hot", 1000 * GB);
-        placement("cold", 1000 * GB);
-        placement("builder", 9000 * GB);
-        placement("spare@builder", 9000 * GB);
-        table("a", "hot", 64, 10 * GB, 0, 0);
-        table("b", "hot", 64, 10 * GB, 0, 0);
-        table("stray", "builder", 1, 10 * GB, 0, 0);
-
-        assertThat(moves(advisor().rebalance())).isEmpty();
-        assertThat(moves(advisor().splitHot())).isEmpty();
-        assertThat(moves(advisor().drain("hot", Optional.empty()))).containsExactly("a cold", "b cold");
-        assertThat(moves(advisor().drain("builder", Optional.empty()))).containsExactly("stray hot");
-        assertThatThrownBy(() -> advisor().archive(Duration.ZERO, Optional.of("builder")))
-                .hasMessageContaining("closed");
-    }
-
     private void placement(String name, long freeBytes) {
         placements.add(new Placement(name, name.equals("cold"), false));
         disks.put(name, new Disk(0, freeBytes, 3));

@@ -63,6 +63,7 @@ final class LineWatchers {
         }
     }
 
+    @SuppressWarnings("CollectionUndefinedEquality") // by identity, as is meant
     private void tell(CompletableFuture<Lines.Changed> answer, Lines.Changed news) {
         waiting.remove(answer);
         answer.complete(news);
