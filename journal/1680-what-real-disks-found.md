@@ -27,7 +27,8 @@ Refusing rows below 32 MiB was not enough. The figure was a second old, write bu
 | **Count what is owed, and halt compaction** | Chosen |
 
 Free space is measured again after each MiB written, and write buffers count twice. Compaction reads at most half of the free space in a second, so a look every 500 ms halts it in time, below 16 MiB.
-A disk that was 58% full was seen at 96% while compaction ran, so for ten minutes after a halt the replicas take turns. The catalog's rows are taken down to 4 MiB, so leases go on and a table can be deleted.
+A disk that was 58% full was seen at 96% while compaction ran, so for ten minutes after a halt the replicas take turns. The start had made that compaction due, by flushing the logs, so one that is not urgent now waits for 30 s after a start.
+The catalog's rows are taken down to 4 MiB, so leases go on and a table can be deleted.
 
 ## Telling a hung read
 

@@ -9,7 +9,7 @@ The old tests are those of commit 3cafaf5e. A name in lower case is a scripted c
 | `power-loss`, `power-loss-control` | The same. The control syncs the write-ahead logs every 10 s, through a preloaded library. No folder may be set aside |
 | `power-loss-undoes-compaction` | The same name. It cuts the power once each input has been deleted |
 | `stalled-disk`, `stalled-disk-ends-node`, `full-disks-recover` | The same. A stalled node may no longer end |
-| `catch-up-needs-a-second-disk`, `cut-between-two-sites-fills-the-disks`, `empty-disk-and-slow-clock` | The same, without the steps for hints. The first gets one start, and not three, and waits for compaction before it sizes the disk |
+| `catch-up-needs-a-second-disk`, `cut-between-two-sites-fills-the-disks`, `empty-disk-and-slow-clock` | The same, without the steps for hints. The first gets one start, and not three |
 | `old-volume-and-run-folder`, `old-volumes-and-no-witness`, `old-volumes-in-a-new-container` | `old-volumes-and-a-witness`, and the same two. There is no `run.dir` |
 | `old-commit-logs-and-reboot` | `old-logs-and-reboot` |
 | `clock-set-back-hides-damage`, `commit-log-deleted-while-running`, `sstable-deleted-while-running`, `unopened-sstable-is-skipped` | `clock-set-back-hides-damage`, `log-deleted-while-running`, `rows-deleted-while-running`, `unopened-file-is-skipped`, now in CI |

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /** What is done to open disks unasked: watching and checking their files, pacing their compaction, and giving back space. */
 final class Upkeep implements AutoCloseable {
+    static final int LOOKS_DEFERRED = 60;
+
     private static final Logger LOG = LoggerFactory.getLogger("disk");
 
     /** About what compaction takes of a core for each byte that it reads. */
@@ -48,6 +50,7 @@ final class Upkeep implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(6, Pools.named("disk-upkeep"));
     private final Set<RocksDisk> halted = new HashSet<>();
     private final CompactionTurns<RocksDisk> turns = new CompactionTurns<>();
+    private int looksDeferred;
     private long chargedBytes;
     private long countedRows;
     private long countedAt = System.nanoTime();
@@ -72,6 +75,7 @@ final class Upkeep implements AutoCloseable {
     }
 
     void start() {
+        deferCompaction();
         paceCompaction();
         every(Duration.ofMillis(500), () -> forEachDisk(RocksDisk::lookForStall));
         every(Duration.ofMillis(500), this::paceCompaction);
@@ -80,6 +84,14 @@ final class Upkeep implements AutoCloseable {
         every(Duration.ofSeconds(1), this::watch);
         every(Duration.ofSeconds(2), this::measureLoad);
         every(Duration.ofSeconds(1), this::reclaim);
+    }
+
+    /**
+     * An opening flushes its log, which often makes a compaction due that would read, and write again, much of a small replica.
+     * That can wait until the node has caught up.
+     */
+    void deferCompaction() {
+        looksDeferred = LOOKS_DEFERRED;
     }
 
     void mendNote() {
@@ -134,15 +146,18 @@ final class Upkeep implements AutoCloseable {
         chargedBytes += compacted;
         budget.charge(compacted * NANOS_PER_BYTE);
         boolean isHeld = budget.isHeld();
+        boolean isDeferred = looksDeferred > 0;
+        looksDeferred = Math.max(0, looksDeferred - 1);
         room.measure();
         turns.look(room.usableBytes(), List.copyOf(disks), Upkeep::isCompacting);
         AtomicBoolean isAnyFarBehind = new AtomicBoolean();
         halted.removeIf(RocksDisk::isClosing);
-        if (isHeld || turns.isShort() || compacted > 0 || !halted.isEmpty()) {
+        if (isHeld || isDeferred || turns.isShort() || compacted > 0 || !halted.isEmpty()) {
             forEachDisk(disk -> {
                 boolean isFarBehind = isFarBehind(disk.database());
                 isAnyFarBehind.compareAndSet(false, isFarBehind);
-                if (!turns.allows(disk) || (isHeld && !isFarBehind)) {
+                boolean waits = isHeld || (isDeferred && !disk.reclaimer().isBusy());
+                if (!turns.allows(disk) || (waits && !isFarBehind)) {
                     if (halted.add(disk)) {
                         disk.database().run(RocksDB::abortAllCompactions);
                     }

@@ -365,6 +365,27 @@ class RocksDisksTest {
     }
 
     @Test
+    void aCompactionThatIsDueWaitsForAWhileAfterAStart() throws InterruptedException {
+        RocksDisk disk = machine.open();
+        Upkeep upkeep = machine.disks.upkeep();
+        upkeep.deferCompaction();
+        for (int look = 0; look < Upkeep.LOOKS_DEFERRED; look++) {
+            upkeep.paceCompaction();
+            if (look % 10 == 0) {
+                await(disk.write(Rows.put("a", "version " + look)));
+                disk.database().flush();
+            }
+        }
+        assertThat(uncompactedFiles(disk)).isEqualTo(Upkeep.LOOKS_DEFERRED / 10);
+
+        upkeep.paceCompaction();
+
+        while (uncompactedFiles(disk) > 0) {
+            Thread.sleep(5);
+        }
+    }
+
+    @Test
     void aHoldThatCutsReclaimingShortIsNoFailure() throws InterruptedException {
         RocksDisk disk = machine.open();
         await(disk.ingest(List.of(disk.stage(Rows.entries("a", 20_000)))));
