@@ -108,9 +108,9 @@ public final class NodeMonitor {
             learning = Async.bestEffort(store.charters()
                     .get()
                     .thenAccept(charter -> charter.catalogs().forEach(this::note))
-                    .thenCompose(noted -> directory.nodes())
+                    .thenCompose(noted -> directory.nodes(store.metadata()::poll))
                     .thenAccept(all -> all.forEach(it -> nodes.put(it.name(), it)))
-                    .thenCompose(noted -> directory.groupIds())
+                    .thenCompose(noted -> directory.groupIds(store.metadata()::poll))
                     .thenCompose(ids -> Async.forEach(
                             ids, READS_AT_ONCE, id -> directory.group(id).thenAccept(this::note)))
                     .thenRun(() -> hasLearnt = true));

@@ -98,7 +98,11 @@ public final class Directory implements GroupViews {
 
     /** Of all placements, and none of the catalog's. A few may belong to a placement whose adding failed. */
     public CompletableFuture<List<Long>> groupIds() {
-        return ids(GROUPS);
+        return groupIds(metadata.get()::read);
+    }
+
+    public CompletableFuture<List<Long>> groupIds(MetadataReads.Source source) {
+        return ids(source, GROUPS);
     }
 
     /**
@@ -106,17 +110,21 @@ public final class Directory implements GroupViews {
      * the loser's may have been given tables by then.
      */
     public CompletableFuture<List<Long>> groupIdsFor(String placement) {
-        return ids(groupsFor(placement));
+        return ids(metadata.get()::read, groupsFor(placement));
     }
 
     /** Those in which the node has ever been named, and none of the catalog's. */
     public CompletableFuture<List<Long>> groupIdsOf(String node) {
-        return ids(replicasOf(node));
+        return ids(metadata.get()::read, replicasOf(node));
     }
 
     /** Those of every site, in the order of their names. */
     public CompletableFuture<List<NodeRef>> nodes() {
-        return all(NODES)
+        return nodes(metadata.get()::read);
+    }
+
+    public CompletableFuture<List<NodeRef>> nodes(MetadataReads.Source source) {
+        return MetadataReads.all(source, NODES, PAGE_LINES)
                 .thenApply(lines -> lines.stream()
                         .map(it -> Tagged.decode(NodeRef.class, it.value()))
                         .toList());
@@ -162,8 +170,8 @@ public final class Directory implements GroupViews {
         return metadata.get().write(index, List.of(new MetadataRow(Group.nameOf(group), 1, new byte[0])));
     }
 
-    private CompletableFuture<List<Long>> ids(MetadataPartition index) {
-        return all(index)
+    private CompletableFuture<List<Long>> ids(MetadataReads.Source source, MetadataPartition index) {
+        return MetadataReads.all(source, index, PAGE_LINES)
                 .thenApply(lines -> lines.stream()
                         .map(it -> HexFormat.fromHexDigitsToLong(it.key()))
                         .toList());

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Answers {@link ReplicaCalls}. */
 final class ClientCalls {
@@ -27,17 +28,17 @@ final class ClientCalls {
         this.core = core;
     }
 
-    /** @param onBarrier hears of each call that may belong to a barrier */
-    void serve(Handlers handlers, Coverage coverage, Runnable onBarrier) {
+    /** @param onBarrier hears the site of each call that may belong to a barrier */
+    void serve(Handlers handlers, Coverage coverage, Consumer<String> onBarrier) {
         handlers.on(ReplicaCalls.READ, (site, read) -> read(read));
         handlers.on(ReplicaCalls.SCAN, (site, scan) -> scan(scan));
         handlers.on(ReplicaCalls.WRITE, (site, write) -> write(write));
         handlers.on(ReplicaCalls.MARKS, (site, ask) -> {
-            onBarrier.run();
+            onBarrier.accept(site);
             return CompletableFuture.completedFuture(marks(ask.shards()));
         });
         handlers.on(ReplicaCalls.COVER, (site, cover) -> {
-            onBarrier.run();
+            onBarrier.accept(site);
             return coverage.await(cover.vector(), cover.patience()).thenApply(done -> marks(cover.shards()));
         });
     }

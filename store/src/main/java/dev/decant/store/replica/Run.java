@@ -56,7 +56,7 @@ final class Run implements LocalReplica {
         remains = new OwnRemains(core);
         vote = new Vote(core, remains, () -> new Join(core, links, follower, fills, remains, this::voice));
 
-        new ClientCalls(core, fills).serve(handlers, coverage, sender::beEager);
+        new ClientCalls(core, fills).serve(handlers, coverage, sender::hurryFor);
         new PeerAnswers(core).serve(handlers);
         new CloneSource(core).serve(handlers);
         backstop.serve(handlers);

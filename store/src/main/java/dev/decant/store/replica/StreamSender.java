@@ -31,10 +31,8 @@ final class StreamSender {
     private final Supplier<PeerCalls.Standing> standing;
     private final Map<Long, Cursor> cursors = new LinkedHashMap<>(16, 0.75f, true);
 
-    private long eagerUntil;
-
     StreamSender(Core core, Supplier<PeerCalls.Standing> standing) {
-        this.eagerUntil = core.nanos();
+
         this.core = core;
         this.standing = standing;
     }
@@ -55,16 +53,26 @@ final class StreamSender {
 
     /** Rows from another site go on to the neighbours at once, or reads here would meet two versions, and write back. */
     void synced(Commit commit, boolean isAwaited) {
-        boolean isEager = isAwaited || core.nanos() - eagerUntil < 0;
         boolean hasOriginals = commit.hasLogged(Origin.ORIGINAL);
-        cursors.values().forEach(it -> it.isWanted |= isEager || (hasOriginals && core.isFar(it.site)));
+        for (Cursor cursor : cursors.values()) {
+            cursor.isWanted |=
+                    core.isFar(cursor.site) ? hasOriginals || core.nanos() - cursor.eagerUntil < 0 : isAwaited;
+        }
         wake(commit.hasLogged(Origin.AFAR));
     }
 
-    /** A barrier waits for vectors. Lazy streams pass on this one, and those that the neighbours are about to send. */
-    void beEager() {
-        eagerUntil = core.nanos() + 4 * core.limits().nearBatchEvery().toNanos();
-        cursors.values().forEach(it -> it.isWanted = true);
+    /**
+     * That site waits for a barrier. So lazy streams give this vector to the neighbours and to that site, and then give that site
+     * the vectors which the neighbours are about to send.
+     */
+    void hurryFor(String site) {
+        for (Cursor cursor : cursors.values()) {
+            if (cursor.site.equals(site) || !core.isFar(cursor.site)) {
+                cursor.isWanted = true;
+                cursor.eagerUntil =
+                        core.nanos() + 4 * core.limits().nearBatchEvery().toNanos();
+            }
+        }
         wake(false);
     }
 
@@ -109,6 +117,8 @@ final class StreamSender {
         boolean isDue = true;
         /** Whether a lazy stream has news that cannot wait. */
         boolean isWanted;
+
+        long eagerUntil = core.nanos();
 
         boolean isReading;
         boolean isGathering;
