@@ -11,7 +11,7 @@ Each rule had its own copy of the classes, which filled the JVM's code cache and
 
 ## Stories that are gone
 
-All others still run under their names. Those that used the model's commands tell the same situation with real faults.
+All others still run, under their names but for two in which "sweep" became "carry". Those that used the model's commands tell the same situation with real faults.
 
 | old story | successor, or why its fault cannot happen |
 | --- | --- |

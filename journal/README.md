@@ -613,3 +613,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1700](1700-the-simulator-runs-only-the-real-store.md) The simulator runs only the real store: each old story and test, and its successor.
 - [1680](1680-what-real-disks-found.md) What real disks found: the last of a disk, hung reads, and files that hold no rows.
 - [1681](1681-the-successors-of-the-tests-of-disks.md) The successors of the tests of disks.
+- [1701](1701-the-departures-from-the-design-checked.md) The departures from the design, checked: one stale read, and what the seeds found.
