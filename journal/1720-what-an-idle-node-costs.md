@@ -22,7 +22,21 @@ The shared catalog gets about two writes a second from each site: beacons, echoe
 3. **Movers beat once a second,** and not twice. They still count as gone after 3 s.
 4. **Routine timers share a tick,** once a second, at a random phase for each process. They only ever run sooner for it.
 
-FIGURES
+5. **A barrier hurries only the streams that it waits for.** At first it hurried all of a replica's, and the rounds of agreement then caused about half of the remaining pulls, by arithmetic. The table above is from before 4 and 5.
+
+No quiet machine was to be had. These figures are of 12 nodes with 16 servers and movers, on three cores of a machine whose load was 170 to 380. There the first row is twice its quiet figure, as every wake-up finds cold caches.
+
+| | cores of a node | wake-ups of its loop a second | MB | cores of a mover |
+| --- | --- | --- | --- | --- |
+| before | 0.086 to 0.114 | 256 | 145 to 148 | 0.033 to 0.046 |
+| with 1 to 3 | 0.043 to 0.053 | 129 | 144 to 146 | 0.014 to 0.023 |
+| with 4, and without the JVM's statistics | 0.040 to 0.057 | 98 to 102 | 143 to 150 | 0.012 to 0.023 |
+| with 5, and polls for the lists of nodes and groups | 0.030 to 0.033 | 67 | 148 to 150 | 0.016 to 0.021 |
+
+In proportion a quiet machine would show about 0.016, which has not been measured. A node without the catalog took 0.009 to 0.016 under that load.
+A wrong guess was that wake-ups themselves cost most: the shared tick saved a fifth of them, and no CPU that could be seen. The profile is flat, so only fewer calls helped.
+
+Under the same load, a killed node was ready 5.4, 2.5 and 1.6 s after its start, having used 2.6, 2.1 and 1.7 s of CPU.
 
 ## Founding
 

@@ -28,4 +28,15 @@ Two things grow without bound, slowly. Each join adds a log to its group's vecto
 
 ## What a return costs
 
-RETURNS
+`by-hand/a-return-costs-what-was-missed` reboots one of three nodes under writes. It counts all that the three read from files and sockets until the node votes, its own program included. The machine's load was about 300, and the cluster had three cores.
+
+| data | votes after | read by the three | on an empty disk |
+| --- | --- | --- | --- |
+| 1 GB, at first | 6.4 s | 417 MB | 22 s |
+| 1 GB | 7.6 s | 36 MB | 9 s |
+
+The first run failed. The write-ahead logs still held the end of the load, and a start reads them twice: once to check the records' types, and once in RocksDB.
+Smaller write buffers would have cost every busy replica more compaction. Instead a replica flushes once a burst is over, which is when ten seconds have added no more than a tenth to buffers of 4 MiB or more.
+So a node that reboots in the middle of heavy writes still reads its logs, whose size has a bound that does not grow with the data.
+
+In `a-dead-node-in-every-site`, a move of 2,000 documents was purged within 9 s of the case's start, with no comparison in full and no second fill, and a site was retired 18 s later.

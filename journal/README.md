@@ -614,3 +614,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1680](1680-what-real-disks-found.md) What real disks found: the last of a disk, hung reads, and files that hold no rows.
 - [1681](1681-the-successors-of-the-tests-of-disks.md) The successors of the tests of disks.
 - [1701](1701-the-departures-from-the-design-checked.md) The departures from the design, checked: one stale read, and what the seeds found.
+- [1720](1720-what-an-idle-node-costs.md) What an idle node costs, and founding without a wait.
+- [1721](1721-replicas-streams-and-joins.md) Replicas, streams and joins, and what a return costs.
+- [1722](1722-the-remains-of-a-damaged-folder.md) The remains of a damaged folder.
