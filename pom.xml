@@ -68,6 +68,12 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <!-- The CQL driver names an older one, which the release archive would take, and then no process could log. -->
+        <groupId>org.slf4j</groupId>
+        <artifactId>slf4j-api</artifactId>
+        <version>${slf4j.version}</version>
+      </dependency>
+      <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
         <version>5.14.4</version>

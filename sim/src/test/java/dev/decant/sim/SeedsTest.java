@@ -61,6 +61,7 @@ class SeedsTest {
     }
 
     @Test
+    @Tag("slow")
     void tellingARunDoesNotChangeIt() {
         for (long seed = 1; seed <= 1; seed++) {
             Outcome told = SafeguardRemover.all().run(seed, new Simulator.Reader(line -> {}, true));

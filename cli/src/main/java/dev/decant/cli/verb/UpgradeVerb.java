@@ -29,6 +29,8 @@ import picocli.CommandLine.Spec;
         footer =
                 "%nExamples:%n  decant upgrade --config /etc/decant/us-east-mover-1/config.json%n  decant upgrade --dir run")
 public final class UpgradeVerb implements Runnable {
+    private record Result(String message) {}
+
     static final class Target {
         @Option(
                 names = "--config",
@@ -64,9 +66,12 @@ public final class UpgradeVerb implements Runnable {
     @Option(names = "--go-back", description = "Give the upgrade up, and return to the earlier release.")
     private boolean goesBack;
 
+    @Option(names = "--json", description = "Print the result as one line of JSON.")
+    private boolean json;
+
     @Override
     public void run() {
-        Terminal terminal = new Terminal(command.commandLine(), false);
+        Terminal terminal = new Terminal(command.commandLine(), json);
         if (site != null && target.dir == null) {
             throw ExitCode.USAGE.because("--site goes with --dir: a configuration names its own site");
         }
@@ -75,14 +80,15 @@ public final class UpgradeVerb implements Runnable {
                 throw ExitCode.REFUSED.because(
                         "the cluster in " + target.dir + " has no earlier release to go back to");
             }
-            terminal.print("The cluster in " + target.dir + " is on this release's store.");
+            terminal.show(new Result("The cluster in " + target.dir + " is on this release's store."), Result::message);
             return;
         }
         try (Upgrade upgrade = new Upgrade(installation(), terminal::progress)) {
             Optional<Duration> patience = Optional.ofNullable(timeout);
-            terminal.print((goesBack ? upgrade.goBack(patience) : upgrade.run(patience))
+            String message = (goesBack ? upgrade.goBack(patience) : upgrade.run(patience))
                     .orElseThrow(() -> ExitCode.STILL_RUNNING.because(
-                            "the upgrade still waits for that; run this again to go on")));
+                            "the upgrade still waits for that; run this again to go on"));
+            terminal.show(new Result(message), Result::message);
         } catch (IllegalArgumentException e) {
             throw ExitCode.USAGE.because(e.getMessage());
         }

@@ -20,8 +20,7 @@ public final class DemoCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     /**
-     * Takes a third of the storage nodes, and ran in 124 s on 2 cores (journal 0021); the full size was not measured
-     * there. Off, since one replica shows no quorum. Small machines get it anyway; turn it on for a busy one.
+     * Takes 16 processes instead of 40 (journal 1600). Off, since one replica shows no quorum. Small machines get it anyway; turn it on for a busy one.
      */
     @Option(names = "--small", description = "One replica in each site, even where the machine has room for three.")
     private boolean small;

@@ -193,6 +193,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
     }
 
     /** No failure of a folder that was set aside is one of its replica. */
+    @SuppressWarnings("TypeParameterUnusedInFormals") // it never returns
     private static <T> T forNow(Throwable failure) {
         throw new Unavailable(
                 "a folder in " + ASIDE + "/: " + Async.cause(failure).getMessage(), Async.cause(failure));
