@@ -12,6 +12,7 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Pauses;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
@@ -111,11 +112,29 @@ final class BatchItemExecutor {
                                                 .orElse(true)
                                         ? item.at(BatchItem.Stage.PROMOTED)
                                         : item));
+            case "table-not-found" ->
+                catalog.load(item.table())
+                        .thenCompose(facts -> ended(
+                                wasPromoted(facts, item)
+                                        ? item.at(BatchItem.Stage.PROMOTED)
+                                        : item.refused(requireNonNull(refusal.getMessage()))));
             // It went on while the batch was steering it, and the next look will tell how.
             case "move-superseded" -> ended(item);
 
             default -> ended(item.refused(requireNonNull(refusal.getMessage())));
         };
+    }
+
+    /** Whether the line's move was the last to be promoted before its table was deleted. */
+    private boolean wasPromoted(TableFacts facts, BatchItem item) {
+        return facts.incarnations().stream()
+                .filter(it -> item.move().table().allows(it.number()))
+                .flatMap(it -> it.orders().stream()
+                        .filter(order -> order.order().target().isPresent() && order.reached(Step.PROMOTED))
+                        .limit(1))
+                .map(OrderState::order)
+                .anyMatch(
+                        it -> it.kind() == Order.Kind.MOVE && it.terms().batch().equals(header.name()));
     }
 
     /** For a move that is promoted or superseded. Until its outcome is final, it waits for what the table's latest order does. */

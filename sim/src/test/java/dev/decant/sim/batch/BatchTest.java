@@ -622,6 +622,30 @@ class BatchTest {
         assertThat(status(EAST).progress().moves()).isEqualTo(new Counts(1, 0, 0, 1, 0, 0, 0));
     }
 
+    @Test
+    void aMoveCountsAsPromotedThoughItsTableIsDeletedBeforeADriverLooks() {
+        start(1);
+        apply(EAST, ONE_HELD);
+        String id = awaitHeld("t0");
+        world.backend()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.target().equals("unfinished-batches")));
+        world.runFor(Duration.ofSeconds(30));
+        ask(WEST, server -> server.moves().promote("t0", id));
+        await(() -> isOn("t0", "cold"));
+        ask(
+                WEST,
+                server -> server.tables()
+                        .delete(TableRef.named("t0"), Duration.ofHours(1), Optional.empty(), "test")
+                        .thenApply(deleted -> true));
+        world.runFor(Duration.ofSeconds(30));
+        world.backend().setFaultInjector(call -> Optional.empty());
+        await(() -> status(EAST).hasEnded());
+
+        assertThat(status(EAST).progress().moves().promoted()).isEqualTo(1);
+        assertThat(status(EAST).progress().moves().refused()).isZero();
+    }
+
     /** No driver looks until the move and its cancel have been pruned. */
     @Test
     void aCancelThatCrossedAPromotionIsCountedThoughTheTableHasMovedOnTwice() {
