@@ -7,7 +7,7 @@ A count of the calls in one of four idle sites, with two servers and two movers,
 
 | calls in 20 s | before | after |
 | --- | --- | --- |
-| Polls of movers for notifications, holds, repairs, batches and sites | 1,430 | 18, and 12 calls that wait |
+| Polls of movers for notifications, holds, repairs, batches and sites | 1,432 | 24, and 12 calls that wait |
 | Pulls of the shared catalog's streams | 1,973 | 576 |
 | Movers' heartbeats, written and read | 394 | 202 |
 | Pulls of the tables' streams, which are their signs of life | 365 | 360 |

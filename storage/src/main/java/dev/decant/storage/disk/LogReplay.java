@@ -1,6 +1,7 @@
 package dev.decant.storage.disk;
 
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class LogReplay {
         this.prefix = prefix;
     }
 
-    /** @param onError hears if the log cannot be read to its end */
+    /** @param onError hears if the log cannot be read to its end, or has a record that is intact and no batch */
     static List<SortedFile> of(Path log, Path into, Runnable onError) throws RocksDBException {
         LogReplay replay = new LogReplay(into.resolve(log.getFileName()), onError);
         try {
@@ -48,6 +49,17 @@ final class LogReplay {
     }
 
     private void take(ByteBuffer batch) throws RocksDBException {
+        try {
+            parse(batch);
+        } catch (BufferUnderflowException | IllegalArgumentException noBatch) {
+            onError.run();
+        }
+        if (bytes > FILE_BYTES) {
+            flush();
+        }
+    }
+
+    private void parse(ByteBuffer batch) {
         batch.position(Math.min(HEAD_BYTES, batch.limit()));
         while (batch.hasRemaining()) {
             int kind = batch.get();
@@ -57,7 +69,7 @@ final class LogReplay {
                     switch (kind) {
                         case 0, PUT, 2, 15 -> Database.OWN_COLUMN;
                         case 4, PUT_IN_COLUMN, 6, 14 -> varint(batch);
-                        default -> throw Failures.foreign(prefix + " has a change of the unknown kind " + kind);
+                        default -> throw new IllegalArgumentException("a change of the unknown kind " + kind);
                     };
             byte[] key = field(batch);
             byte[] value = kind == 0 || kind == 4 ? new byte[0] : field(batch);
@@ -67,13 +79,14 @@ final class LogReplay {
                 bytes += key.length + value.length;
             }
         }
-        if (bytes > FILE_BYTES) {
-            flush();
-        }
     }
 
     private static byte[] field(ByteBuffer in) {
-        byte[] field = new byte[varint(in)];
+        int length = varint(in);
+        if (length < 0 || length > in.remaining()) {
+            throw new BufferUnderflowException();
+        }
+        byte[] field = new byte[length];
         in.get(field);
         return field;
     }

@@ -88,6 +88,14 @@ class RemainsTest {
     }
 
     @Test
+    void aLogOfOtherRecordsHidesNoOtherFileAndIsKept() throws IOException {
+        Files.copy(machine.files("MANIFEST.*").get(0), machine.replica().resolve("999999.log"));
+        Remains remains = setAside();
+        assertThat(rowsOf(remains)).isEqualTo(written);
+        assertThat(remains.mayHaveMore()).isTrue();
+    }
+
+    @Test
     void onceDeletedNothingIsLeft() throws IOException {
         await(setAside().delete());
         assertThat(await(machine.disks.remainsOf(CLUSTER, REPLICA))).isEmpty();

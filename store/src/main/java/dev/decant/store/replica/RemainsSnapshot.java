@@ -30,6 +30,7 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
         this.remains = remains;
         remains.scan(Column.STATE, Layout.FIRST, Layout.END, (key, value) -> {
             ReplicaSnapshot.recordIn(key, value)
+                    .filter(it -> it.shard().group() == group)
                     .ifPresent(it -> (it.state() == ShardState.PURGED ? purged : named).add(it.shard()));
             return true;
         });
