@@ -21,8 +21,16 @@ The three of those that we read had one cause. A site loses every disk of its ca
 **That was also a stale read,** which the model did not find and a story did: `a-source-dies-after-a-lost-step-has-come-back`. The design finds such a write by the handshake and the carry before the switch. With the source dead that carry was skipped, though the mirror had kept its terms.
 A site now also shakes hands at COPIED, when every site has the step, and before the carry whose terms it records. And one that does without its source first passes a barrier on the target, as another site may have carried such a write.
 
-**Still open.** Another site may end COPIED by the barrier on the target, before that carry. The move then shows `consistent` while that site's mirror lacks the write. Clients there still read the source, and the switch brings it.
-Giving MIRRORING to every site before the first handshake would close that. It costs each move a round between the sites, and changes what a move in a cut waits for. Not built.
+**The early `consistent` was real too:** `a-write-misses-the-mirror-while-a-step-is-lost`. Another site ends COPIED by the barrier on the target, which takes the confirmation of MIRRORING at its word.
+
+| option | why not, or what it costs |
+| --- | --- |
+| Give MIRRORING to every site before the first handshake | A round between the sites for each move. Not built |
+| The waiting site orders the other's carry | Its calls would cross the very ring that lags. Not built |
+| Repeat the step until it takes less than a lease | A slow carry would never end. Not built |
+| **If the step took longer than a lease, give it to every site, and repeat it once** | Built. A catalog that has lost its disks stays shut for that long, so a short step has lost nothing |
+
+The last line was not put into the model, which has no time. A mover that is paused for the whole loss, between that look at its clock and its write, still confirms.
 
 ## What the seeds and the stories found
 
