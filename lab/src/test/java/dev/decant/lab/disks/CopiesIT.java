@@ -87,6 +87,7 @@ class CopiesIT extends SiteCases {
         awaitCopy(move);
         table.assertIsOn(a);
         List<Shard> copied = answerOf(() -> store.shardsOn(a));
+        restart(a);
         long filled = fileBytesOn(a);
         Move cancel =
                 answerOf(() -> client(0).moves().cancel(table.name, move.id()).execute());
@@ -148,9 +149,7 @@ class CopiesIT extends SiteCases {
 
     private void killOnce(String what, BooleanSupplier happens) {
         await(what, happens);
-        kill(a);
-        start(a);
-        awaitReady(a);
+        restart(a);
     }
 
     private Move copy(int shards) {

@@ -238,13 +238,6 @@ class DamageIT extends SiteCases {
         return files.get(files.size() - 1);
     }
 
-    /** An opening moves the rows of the write-ahead log into files, and begins with an empty cache. */
-    private void restart(ClusterProcess node) {
-        kill(node);
-        start(node);
-        awaitReady(node);
-    }
-
     /** It then has no damage that another case has left, and too few files for a compaction to replace any. */
     private void rebuild(ClusterProcess node) {
         loseReplicasAndStart(node);

@@ -314,6 +314,13 @@ abstract class SiteCases {
         List.of(nodes).forEach(node -> cluster.awaitReady(node.name()));
     }
 
+    /** An opening moves the rows of the write-ahead log into files, and begins with an empty cache. */
+    void restart(ClusterProcess node) {
+        kill(node);
+        start(node);
+        awaitReady(node);
+    }
+
     /** It keeps its note, so it needs no catalog to know what it should hold. */
     void loseReplicasAndStart(ClusterProcess node) {
         kill(node);
