@@ -36,6 +36,7 @@ An old topology may list the ring `builder`. Rendering it as an ordinary ring wo
 | `RowsContract`'s and `CassandraRowsContract`'s tests of settling, gathering, look-ups and purges | Dropped with those methods of `RowStore` |
 | `MoveAdvisorTest.proposesNoMoveToTheBuilders…` | `TopologyFileTest.buildersOfAnOlderTopologyHoldNoTables` |
 | `SilentSitesTest.aSiteIsUpgraded…`, `BatchTest.aDriverWritesNoPause…` | Dropped: two releases no longer share a catalog |
+| `DocumentWritesTest`'s two about a held-up try whose version is ahead | They were expected to fail, and now assert. The row is held up and no longer its claim, before which no version is chosen. A new test holds up the claim |
 | The tests of tokens and the audit record | The same checks, without the movers' settling and resending, which following has replaced |
 
 ## The manual

@@ -834,7 +834,7 @@ paths:
       operationId: retireSites
       parameters: [{$ref: "#/components/parameters/time"}]
       summary: Give sites up for good
-      description: It cannot be undone, and what those sites acknowledged after their `replicatedUpTo` may be lost. It needs all the other sites, and is refused with `site-silent` if one has sent no news for 30 s, and with `ring-has-no-fence` while a ring of stock Cassandra is not fenced by hand. It may be repeated.
+      description: It cannot be undone, and what those sites acknowledged after their `replicatedUpTo` may be lost. It needs all the other sites, and is refused with `site-silent` if one has sent no news for 30 s. It may be repeated.
       x-role: operator
       requestBody:
         required: true

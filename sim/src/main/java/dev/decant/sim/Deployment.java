@@ -13,7 +13,7 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.sim.machine.Machine;
-import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.store.catalog.StoreClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,7 +126,7 @@ public final class Deployment {
     }
 
     private ServerRole startServer(Machine machine) {
-        OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
+        SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine));
         ServerRole role = new ServerRole(store.ports(), settings(machine, store.ports()), store.client());
         clients.put(role, store.client());
         machine.afterEachTask(() -> afterServerTask.accept(machine, role));
@@ -135,7 +135,7 @@ public final class Deployment {
     }
 
     private MoverRole startMover(Machine machine) {
-        OwnStore.Connection store = world.connect(machine, world.eventsOf(machine));
+        SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine));
         MoverRole role = new MoverRole(store.ports(), settings(machine, store.ports()), store.client());
         machine.execute(role::start);
         return role;

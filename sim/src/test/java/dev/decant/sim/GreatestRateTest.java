@@ -12,7 +12,7 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
-import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +36,7 @@ class GreatestRateTest {
     @ParameterizedTest
     @CsvSource({"3, 1", "3, 4"})
     void holdsHoweverManyMoversHaveWork(int movers, int tables) {
-        world = new World(1, SITES, OwnStore.Shape.of(3, StoreLimits.STANDARD));
+        world = new World(1, SITES, SimulatedStore.Shape.of(3, StoreLimits.STANDARD));
         world.found();
         deployment = new Deployment(world, new Deployment.Shape(1, movers, Duration.ofSeconds(10), Limits.STANDARD));
         world.runFor(Duration.ofSeconds(15));

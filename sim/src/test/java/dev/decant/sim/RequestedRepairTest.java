@@ -11,7 +11,7 @@ import dev.decant.mover.config.Limits;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Storage;
-import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.nodes.StoreWorld;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
@@ -37,7 +37,7 @@ class RequestedRepairTest {
     private record Thin(int pageBytes, int streamPages) implements StoreLimits {}
 
     private final StoreWorld store =
-            new StoreWorld(1, OwnStore.Shape.of(1, new Thin(20_000, 3)), new Impatient(PATIENCE), "east", "west");
+            new StoreWorld(1, SimulatedStore.Shape.of(1, new Thin(20_000, 3)), new Impatient(PATIENCE), "east", "west");
     private final World world = store.world();
 
     @BeforeEach

@@ -50,6 +50,7 @@ class StoriesTest {
 
     /** A different answer is not enough: a check of a promise has to fail. */
     @TestFactory
+    @Tag("slow")
     Stream<DynamicTest> eachRuleHasAStoryThatBreaksAPromiseWithoutIt() {
         return sideBySide(SafeguardRemover.names(), rule -> {
             Simulator weakened = SafeguardRemover.without(rule);

@@ -19,6 +19,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FirstTokenTest {
+    private static final String TOPOLOGY = """
+            name: trial
+            placements: {hot: main}
+            catalogRing: main
+            sites:
+              east: {rings: {main: [10.1.0.1]}, servers: {hosts: [10.1.0.1]}, movers: {hosts: [10.1.0.1]}}
+              west: {rings: {main: [10.2.0.1]}, servers: {hosts: [10.2.0.1]}, movers: {hosts: [10.2.0.1]}}
+            """;
+
     @TempDir
     Path dir;
 
@@ -96,8 +105,8 @@ class FirstTokenTest {
 
     /** Gives the lines that admit a first token. */
     private List<String> render(String field) throws IOException {
-        String example = Files.readString(Path.of("../deploy/topology/small.yaml"));
-        Path file = Files.writeString(dir.resolve("topology.yaml"), example + field);
+
+        Path file = Files.writeString(dir.resolve("topology.yaml"), TOPOLOGY + field);
         new DeploymentWriter(TopologyFile.read(file), dir.resolve("out")).write();
         List<String> lines = new ArrayList<>();
         for (Path config : configs()) {

@@ -168,8 +168,7 @@ class DocumentWritesTest {
     void aPlainTryThatWasHeldUpBehindAFastClockDoesNotUndoALaterWrite() {
         Version later = writeAfterATryThatIsHeldUp(one, KEY);
 
-        assumeTrue(
-                versionOf(KEY).equals(later), "expected to fail: no other server knows of the version that it chose");
+        assertThat(versionOf(KEY)).isEqualTo(later);
     }
 
     /** The key's version is ahead, but no clock is. So a rule about clocks cannot close this. */
@@ -183,7 +182,29 @@ class DocumentWritesTest {
             undone += versionOf(key).equals(later) ? 0 : 1;
         }
 
-        assumeTrue(undone == 0, "expected to fail: both count up from the key's version");
+        assertThat(undone).isZero();
+    }
+
+    @Test
+    void norDoesOneThatIsGivenUpWhileItsClaimIsHeldUp() {
+        for (int keys = 0; keys < 20; keys++) {
+            Key key = Key.of("k" + keys);
+            world.await(two.documents().restore(TABLE, key, new Version(FLOOR, 1), DOCUMENT));
+            world.backend()
+                    .setFaultInjector(call -> Optional.of(CallOutcome.PARKED)
+                            .filter(parked -> call.payload().stream().anyMatch(Row.class::isInstance)));
+            AtomicBoolean isWanted = new AtomicBoolean(true);
+            CompletableFuture<Version> held = two.write(TABLE, key, DOCUMENT, null, isWanted::get);
+            world.runUntil(world.backend()::hasParked, Duration.ofSeconds(10));
+            world.backend().setFaultInjector(call -> Optional.empty());
+            isWanted.set(false);
+
+            Version later = world.await(two.write(TABLE, key, DOCUMENT, null, () -> true));
+            world.backend().releaseParked();
+
+            assertThatThrownBy(() -> world.await(held)).hasMessageContaining("hung up");
+            assertThat(versionOf(key)).isEqualTo(later);
+        }
     }
 
     @Test
@@ -341,10 +362,12 @@ class DocumentWritesTest {
         return later;
     }
 
+    /** Not claims: until its claim is stored, a write has chosen no version. */
     private void holdUpRows() {
         world.backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.PARKED)
-                        .filter(parked -> call.payload().stream().anyMatch(Row.class::isInstance)));
+                        .filter(parked ->
+                                call.payload().stream().anyMatch(it -> it instanceof Row row && row.claim() == 0)));
     }
 
     private Version versionOf(Key key) {

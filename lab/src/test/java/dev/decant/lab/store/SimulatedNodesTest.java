@@ -6,7 +6,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.World;
-import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.store.FaultRates;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Shard;
@@ -34,8 +34,8 @@ class SimulatedNodesTest {
     }
 
     private static final class Nodes implements Subject {
-        private final World world = new World(1, List.of("a", "b"), OwnStore.Shape.of(3, StoreLimits.STANDARD));
-        private final List<OwnStore.Connection> connections = world.sites().stream()
+        private final World world = new World(1, List.of("a", "b"), SimulatedStore.Shape.of(3, StoreLimits.STANDARD));
+        private final List<SimulatedStore.Connection> connections = world.sites().stream()
                 .map(site -> world.boot("tester", site))
                 .map(machine -> world.connect(machine, world.eventsOf(machine)))
                 .toList();

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * A site loses every disk of its catalog: all that it keeps for itself, and the steps and confirmations that no other site has
  * yet. It never loses a whole order, a retirement or a placement, as no check could then say what its operators are owed.
  */
-public record CatalogLoss(OwnStore store) {
+public record CatalogLoss(SimulatedStore store) {
     private static final Shard SHARED = Shard.ofCatalog(Group.CATALOG);
     private static final String FACTS = Catalog.partitionOf("").name();
 

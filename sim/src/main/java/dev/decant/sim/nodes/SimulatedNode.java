@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     private static final long RIGHT_WITHIN_NANOS = 25_000_000;
 
-    private final OwnStore store;
+    private final SimulatedStore store;
     private final NodeRef self;
     private final int site;
     private final Drive drive;
@@ -22,7 +22,7 @@ public final class SimulatedNode {
     private long clockRightSince = -1;
     private boolean isDead;
 
-    SimulatedNode(OwnStore store, NodeRef self, int site, Drive.Watcher watcher) {
+    SimulatedNode(SimulatedStore store, NodeRef self, int site, Drive.Watcher watcher) {
         this.store = store;
         this.self = self;
         this.site = site;

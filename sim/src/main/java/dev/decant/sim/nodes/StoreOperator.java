@@ -18,12 +18,12 @@ import java.util.Set;
 
 /** The few things that the store leaves to a person. Each is done only in the state that calls for it, so a run that needs more is stuck. */
 public final class StoreOperator {
-    private final OwnStore store;
+    private final SimulatedStore store;
     private final Map<Integer, StoreClient> clients = new HashMap<>();
     private final List<Holder> named = new ArrayList<>();
     private final Set<ReplicaId> vouchedFor = new HashSet<>();
 
-    StoreOperator(OwnStore store) {
+    StoreOperator(SimulatedStore store) {
         this.store = store;
     }
 

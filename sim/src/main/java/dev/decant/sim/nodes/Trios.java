@@ -51,7 +51,7 @@ public final class Trios implements Drive.Watcher {
     private static final long FENCES =
             Lines.start(MetadataPartition.everywhere("fences").name()).hash();
 
-    private final OwnStore store;
+    private final SimulatedStore store;
     private final Map<Name, Trio> trios = new LinkedHashMap<>();
     private final Map<Folder, Member> members = new HashMap<>();
     private final Map<SimulatedNode, Set<Member>> joining = new HashMap<>();
@@ -59,7 +59,7 @@ public final class Trios implements Drive.Watcher {
     private final Set<Integer> abandoned = new HashSet<>();
     private final List<Listener> listeners = new ArrayList<>();
 
-    Trios(OwnStore store) {
+    Trios(SimulatedStore store) {
         this.store = store;
     }
 

@@ -29,7 +29,7 @@ import java.util.function.Supplier;
  * Stands between a process and its real ports. It tells the checkers of each call, and deals it a {@link CallOutcome}, so that
  * faults can be aimed at a step of a move. The network's own faults know nothing of those.
  */
-record WatchedPorts(OwnStore store, Machine machine, SimulatedNetwork.Endpoint endpoint, Ports real)
+record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endpoint endpoint, Ports real)
         implements MetadataStore, RowStore {
     private static final long PROMPT_NANOS = 100_000;
     private static final long REFUSAL_NANOS = 20_000_000;

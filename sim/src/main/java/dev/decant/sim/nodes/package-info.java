@@ -1,5 +1,5 @@
 /**
- * Decant's own store in the simulator: the real nodes, on a network, disks and threads that do the worst that their
+ * The store in the simulator: the real nodes, on a network, disks and threads that do the worst that their
  * contracts allow.
  */
 package dev.decant.sim.nodes;

@@ -11,8 +11,8 @@ import dev.decant.sim.nodes.CatalogLoss;
 import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.Folder;
 import dev.decant.sim.nodes.Member;
-import dev.decant.sim.nodes.OwnStore;
 import dev.decant.sim.nodes.SimulatedNode;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.nodes.Trio;
 import dev.decant.sim.nodes.WireCall;
 import dev.decant.sim.store.Backend;
@@ -30,7 +30,7 @@ final class NodeFaults {
     private static final int MOST_HOLDERS = 5;
 
     private final Nemesis nemesis;
-    private final OwnStore store;
+    private final SimulatedStore store;
     private final SeededRandom random;
     private final Map<SimulatedNode, Drive.Copy> oldDisks = new HashMap<>();
     private final boolean mayExceed;

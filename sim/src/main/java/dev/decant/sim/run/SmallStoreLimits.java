@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 
 import dev.decant.protocol.row.Row;
 import dev.decant.sim.machine.SeededRandom;
-import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
@@ -29,7 +29,7 @@ record SmallStoreLimits(
         int carriedKeys,
         Duration backstopEvery)
         implements StoreLimits {
-    static OwnStore.Shape drawShape(SeededRandom random, Duration lease) {
+    static SimulatedStore.Shape drawShape(SeededRandom random, Duration lease) {
         Map<String, Integer> rings = Map.of(
                 Backend.CATALOG,
                 random.oneOf(1, 2, 3, 3, 3, 3, 3, 4),
@@ -37,7 +37,7 @@ record SmallStoreLimits(
                 random.oneOf(1, 2, 3, 3, 3, 3, 4, 5),
                 "cold",
                 random.oneOf(1, 2, 3, 3, 3, 3));
-        return new OwnStore.Shape(rings, lease, draw(random));
+        return new SimulatedStore.Shape(rings, lease, draw(random));
     }
 
     /** Rows that are kept apart also count as large ones, two of which are read at a time. */

@@ -7,8 +7,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.sim.nodes.CatalogLoss;
 import dev.decant.sim.nodes.Drive;
-import dev.decant.sim.nodes.OwnStore;
 import dev.decant.sim.nodes.SimulatedNode;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.format.Holder;
 import java.time.Duration;
@@ -23,7 +23,7 @@ final class NodeCommands {
     private static final Duration TIME_TO_JOIN = Duration.ofSeconds(20);
 
     private final StoryWorld stage;
-    private final OwnStore store;
+    private final SimulatedStore store;
     private final CallTraps traps;
     private final WireTraps wire;
     private final Map<SimulatedNode, Drive.Copy> copies = new LinkedHashMap<>();

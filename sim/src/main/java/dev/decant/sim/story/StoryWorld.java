@@ -8,7 +8,7 @@ import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
 import dev.decant.sim.check.InvariantChecker;
-import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.store.format.Group;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
@@ -47,7 +47,7 @@ record StoryWorld(
         NodeLimits limits = new NodeLimits(
                 deploy.number("log-bytes", Integer.MAX_VALUE),
                 deploy.number("file-bytes", StoreLimits.STANDARD.leastFileBytes()));
-        return new World(seed, sites, OwnStore.Shape.of(Group.FULL_SEATS, limits));
+        return new World(seed, sites, SimulatedStore.Shape.of(Group.FULL_SEATS, limits));
     }
 
     static Pattern patternOf(String names) {

@@ -1,7 +1,7 @@
 package dev.decant.sim.story;
 
-import dev.decant.sim.nodes.OwnStore;
 import dev.decant.sim.nodes.SimulatedNetwork;
+import dev.decant.sim.nodes.SimulatedStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
@@ -41,10 +41,10 @@ final class WireTraps {
         }
     }
 
-    private final OwnStore store;
+    private final SimulatedStore store;
     private final Deque<Trap> traps = new ArrayDeque<>();
 
-    WireTraps(OwnStore store) {
+    WireTraps(SimulatedStore store) {
         this.store = store;
         store.network().intercept(this::takes);
     }

@@ -4,7 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.sim.World;
-import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.store.port.StoreLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class MachineTest {
     private final World world =
-            new World(1, List.of("east"), new OwnStore.Shape(Map.of(), ofSeconds(10), StoreLimits.STANDARD));
+            new World(1, List.of("east"), new SimulatedStore.Shape(Map.of(), ofSeconds(10), StoreLimits.STANDARD));
     private final Machine machine = world.boot("m", "east");
     private final List<Long> firedAtSecond = new ArrayList<>();
 

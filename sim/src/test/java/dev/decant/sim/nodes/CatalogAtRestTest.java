@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CatalogAtRestTest {
     private static final MetadataPartition NEWS = MetadataPartition.everywhere("polled");
 
-    private final World world = StoreWorld.founded(1, OwnStore.Shape.of(3, StoreLimits.STANDARD), "east", "west");
-    private final OwnStore store = world.nodes();
+    private final World world = StoreWorld.founded(1, SimulatedStore.Shape.of(3, StoreLimits.STANDARD), "east", "west");
+    private final SimulatedStore store = world.nodes();
     private final MetadataStore poller = store.clientIn(0).metadata();
 
     @Test

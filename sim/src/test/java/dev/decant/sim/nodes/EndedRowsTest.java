@@ -18,7 +18,7 @@ class EndedRowsTest {
 
     private final World world = StoreWorld.founded(
             1,
-            OwnStore.Shape.of(3, new StoreLimits() {
+            SimulatedStore.Shape.of(3, new StoreLimits() {
                 @Override
                 public Duration endedRowsStay() {
                     return Duration.ofMinutes(10);

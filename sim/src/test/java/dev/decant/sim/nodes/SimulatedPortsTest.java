@@ -36,8 +36,8 @@ class SimulatedPortsTest {
     private final World world = new World(
             1,
             List.of("east", "west"),
-            new OwnStore.Shape(Map.of(Backend.CATALOG, 0), ofSeconds(10), StoreLimits.STANDARD));
-    private final OwnStore store = world.nodes();
+            new SimulatedStore.Shape(Map.of(Backend.CATALOG, 0), ofSeconds(10), StoreLimits.STANDARD));
+    private final SimulatedStore store = world.nodes();
     private final Drive drive = new Drive(store, "disk", new Drive.Watcher() {});
     private Machine machine = world.boot("node", "east");
 

@@ -38,10 +38,10 @@ public final class StoreWorld {
 
     /** Each site has three nodes in each of the rings catalog, hot and cold. */
     public StoreWorld(long seed, String... sites) {
-        this(seed, OwnStore.Shape.of(3, StoreLimits.STANDARD), Limits.STANDARD, sites);
+        this(seed, SimulatedStore.Shape.of(3, StoreLimits.STANDARD), Limits.STANDARD, sites);
     }
 
-    public StoreWorld(long seed, OwnStore.Shape shape, Limits limits, String... sites) {
+    public StoreWorld(long seed, SimulatedStore.Shape shape, Limits limits, String... sites) {
         world = founded(seed, shape, sites);
         deployment = new Deployment(world, new Deployment.Shape(2, 1, shape.lease(), limits));
         InvariantChecker checker = new InvariantChecker(deployment);
@@ -52,11 +52,11 @@ public final class StoreWorld {
 
     /** With one node in each ring, for tests that fail only whole sites and rings. */
     public static StoreWorld small(Limits limits, String... sites) {
-        return new StoreWorld(1, OwnStore.Shape.of(1, StoreLimits.STANDARD), limits, sites);
+        return new StoreWorld(1, SimulatedStore.Shape.of(1, StoreLimits.STANDARD), limits, sites);
     }
 
-    /** The nodes alone, with no server or mover. {@link OwnStore#clientIn} reaches them. */
-    public static World founded(long seed, OwnStore.Shape shape, String... sites) {
+    /** The nodes alone, with no server or mover. {@link SimulatedStore#clientIn} reaches them. */
+    public static World founded(long seed, SimulatedStore.Shape shape, String... sites) {
         World world = new World(seed, List.of(sites), shape);
         int trace = Integer.getInteger("trace", 0);
         if (trace > 0) {

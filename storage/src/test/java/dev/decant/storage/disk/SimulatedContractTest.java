@@ -6,7 +6,7 @@ import dev.decant.sim.machine.EventQueue;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.machine.Trace;
 import dev.decant.sim.nodes.Drive;
-import dev.decant.sim.nodes.OwnStore;
+import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.nodes.SimulatedWorkers;
 import dev.decant.store.port.Disks;
 import dev.decant.store.port.StoreLimits;
@@ -20,12 +20,12 @@ import org.junit.jupiter.api.BeforeEach;
 /** What the simulator finds holds for real nodes only if its disks keep the same promises. */
 class SimulatedContractTest extends DiskContract {
     private final EventQueue timeline = new EventQueue();
-    private final OwnStore store = new OwnStore(
+    private final SimulatedStore store = new SimulatedStore(
             timeline,
             new SeededRandom(1),
             new Trace(timeline),
             List.of("a"),
-            new OwnStore.Shape(Map.of("catalog", 0), Duration.ofSeconds(10), StoreLimits.STANDARD),
+            new SimulatedStore.Shape(Map.of("catalog", 0), Duration.ofSeconds(10), StoreLimits.STANDARD),
             machine -> (event, subject, detail) -> {});
     private final Drive drive = new Drive(store, "disk", new Drive.Watcher() {});
     private SimulatedWorkers workers;

@@ -45,7 +45,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The real nodes of all sites, and the network between them. */
-public final class OwnStore extends Backend {
+public final class SimulatedStore extends Backend {
     /** @param rings how many nodes each has in a site. Beside the catalog's, each has a placement of its name */
     public record Shape(Map<String, Integer> rings, Duration lease, StoreLimits limits) {
         public Shape {
@@ -75,7 +75,7 @@ public final class OwnStore extends Backend {
     private final Function<Machine, EventListener> events;
     private long aheadMicros;
 
-    public OwnStore(
+    public SimulatedStore(
             EventQueue timeline,
             SeededRandom random,
             Trace trace,
