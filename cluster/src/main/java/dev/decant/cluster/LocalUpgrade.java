@@ -42,6 +42,10 @@ public final class LocalUpgrade {
     public void startDeadNodes() {
         starter.ensureLink(cluster.processes(Role.STORAGE), false);
         cluster.processes(Role.STORAGE).forEach(this::startIfDead);
+        if (newNodes().isEmpty()) {
+            // After a reboot, old nodes wait until a server has told them who is retired.
+            cluster.processes(Role.SERVER).forEach(this::startIfDead);
+        }
     }
 
     /** For the command itself. */

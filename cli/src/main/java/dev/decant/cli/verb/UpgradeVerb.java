@@ -1,5 +1,7 @@
 package dev.decant.cli.verb;
 
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cli.terminal.ExitCode;
@@ -69,6 +71,15 @@ public final class UpgradeVerb implements Runnable {
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
+    @Option(
+            names = "--retire",
+            paramLabel = "SITE",
+            description = "First give up this site, which was lost during the upgrade. It cannot be undone.")
+    private List<String> lost = List.of();
+
+    @Option(names = "--yes", description = "Do not ask before --retire.")
+    private boolean isSure;
+
     @Override
     public void run() {
         Terminal terminal = new Terminal(command.commandLine(), json);
@@ -83,7 +94,16 @@ public final class UpgradeVerb implements Runnable {
             terminal.show(new Result("The cluster in " + target.dir + " is on this release's store."), Result::message);
             return;
         }
+        if (!lost.isEmpty() && goesBack) {
+            throw ExitCode.USAGE.because("give --retire or --go-back, but not both");
+        }
+        if (!lost.isEmpty() && !isSure) {
+            terminal.confirm("retire " + String.join(", ", lost) + " for good, and lose the writes that no other site has");
+        }
         try (Upgrade upgrade = new Upgrade(installation(), terminal::progress)) {
+            if (!lost.isEmpty()) {
+                upgrade.retire(lost);
+            }
             Optional<Duration> patience = Optional.ofNullable(timeout);
             String message = (goesBack ? upgrade.goBack(patience) : upgrade.run(patience))
                     .orElseThrow(() -> ExitCode.STILL_RUNNING.because(

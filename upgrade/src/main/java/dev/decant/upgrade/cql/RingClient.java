@@ -25,7 +25,7 @@ public final class RingClient {
 
     /** It waits for no ring: calls to one fail until it answers. */
     public RingClient(RingsConfig config, NettyLoop loop) {
-        config.rings().keySet().forEach(name -> rings.put(name, new RingSession(name, config, loop, loop.netty())));
+        config.ringNames().forEach(name -> rings.put(name, new RingSession(name, config, loop, loop.netty())));
         catalog = new KeyspaceClient(Keyspaces.CATALOG, requireNonNull(rings.get(config.catalogRing())), loop);
         rows = new CqlRowStore(loop, rings);
     }

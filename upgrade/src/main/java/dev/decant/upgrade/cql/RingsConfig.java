@@ -20,6 +20,9 @@ public record RingsConfig(
     /** @param profile {@code hot} or {@code cold} */
     public record Keyspace(String ring, String profile) {}
 
+    /** Its machines only built files. */
+    private static final String BUILDERS = "builder";
+
     public RingsConfig {
         if (site == null || rings == null || catalogRing == null || placements == null) {
             throw new IllegalArgumentException("storage needs a site, rings, a catalogRing and placements");
@@ -40,12 +43,18 @@ public record RingsConfig(
     /** The catalog records only those that an operator has added or closed. */
     public List<Placement> configuredPlacements() {
         return placements.entrySet().stream()
+                .filter(it -> !it.getValue().ring.equals(BUILDERS))
                 .map(it -> new Placement(
                         new PlacementName(it.getKey(), it.getValue().ring).fullName(),
                         "cold".equalsIgnoreCase(it.getValue().profile),
                         false,
                         List.of()))
                 .toList();
+    }
+
+    /** Those that may hold tables. */
+    public List<String> ringNames() {
+        return rings.keySet().stream().filter(name -> !name.equals(BUILDERS)).toList();
     }
 
     RingConfig ring(String name) {

@@ -1,5 +1,12 @@
 package dev.decant.upgrade.steps;
 
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.SiteFence;
+import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.operations.role.StorePorts;
+import dev.decant.server.port.UdpWakeupChannel;
+
+import java.net.InetAddress;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.membership.MoverMembership;
@@ -101,6 +108,18 @@ final class NewCluster implements AutoCloseable {
     void spreadCatalog() {
         List<String> sites = sites();
         await(() -> Async.map(sites, site -> barriers.pass(Group.CATALOG, config.site(), site)));
+    }
+
+    /** No mover may run yet, so this fences for every site that remains. The movers then agree as ever. */
+    void retire(List<String> lost) {
+        Ports ports = StorePorts.of(store, new UdpWakeupChannel(loop, InetAddress.getLoopbackAddress()));
+        SiteRegistry registry = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
+        await(() -> registry.refresh().thenCompose(read -> registry.retire(lost)));
+        List<String> leaving = registry.facts().leaving();
+        for (String site : config.sites().stream().filter(it -> !leaving.contains(it)).toList()) {
+            SiteFence fence = in(site).fence();
+            await(() -> fence.fence(leaving));
+        }
     }
 
     /** The servers and movers that work on it. */

@@ -25,6 +25,10 @@ import java.util.zip.CRC32C;
 final class OldCluster implements AutoCloseable {
     private static final String ROSTER = "roster";
     private static final String SECRETS = "reservation-secrets";
+
+    /** Movers' notifications lie among the facts, under a name that no table can have. */
+    private static final String NEWS = "!news";
+
     private static final String BLOCKER = "upgrade@0";
     private static final int SECRET_BYTES = 32;
 
@@ -73,6 +77,9 @@ final class OldCluster implements AutoCloseable {
         Map<String, List<Fact>> facts = new TreeMap<>();
         catalog.shared().forEach("facts", line -> {
             String table = line.partition().substring(line.partition().indexOf('#') + 1);
+            if (table.equals(NEWS)) {
+                return;
+            }
             try {
                 facts.computeIfAbsent(table, any -> new ArrayList<>()).add(Fact.of(line.row()));
             } catch (Unavailable unreadable) {

@@ -89,9 +89,9 @@ public final class Upgrade implements AutoCloseable {
     public Optional<String> goBack(Optional<Duration> timeout) {
         step = 0;
         return persist(timeout, () -> {
-            if (stage().hasReached(UpgradeStage.SHUTTING_OUT)) {
+            if (stage().hasReached(UpgradeStage.SHUTTING_OUT) || !retiredMeanwhile(fresh.sites()).isEmpty()) {
                 throw new IllegalStateException(
-                        "the earlier release is shut out, so there is no way back: run decant upgrade to its end");
+                        "the earlier release is shut out, or a site is retired, so there is no way back: run decant upgrade to its end");
             }
             List<String> sites = fresh.sites();
             hosts.restartServers(false);
@@ -101,6 +101,15 @@ public final class Upgrade implements AutoCloseable {
             hosts.startOldMovers();
             return hosts.abandon();
         });
+    }
+
+    /** For sites that are lost for good while servers take no command. Later, and before the upgrade, they are retired as ever. */
+    public void retire(List<String> lost) {
+        if (!fresh.stage().filter(it -> it.hasReached(UpgradeStage.CONVERTED)).isPresent()) {
+            throw new IllegalStateException(
+                    "no server uses the new nodes yet: retire the site on the earlier release, and empty their data folders");
+        }
+        fresh.retire(lost);
     }
 
     private Optional<String> persist(Optional<Duration> timeout, Supplier<String> attempt) {
@@ -177,7 +186,7 @@ public final class Upgrade implements AutoCloseable {
 
     private void awaitServers() {
         step = 3;
-        List<String> sites = fresh.sites();
+        List<String> sites = remainingSites();
         say(RESTART);
         hosts.restartServers(true);
         Waiting.whileAny(old().servers(sites), RESTART + ". Still old");
@@ -187,7 +196,7 @@ public final class Upgrade implements AutoCloseable {
     /** A server that is only paused or cut off has been taken for gone, so all depends on this. */
     private void shutOut() {
         step = 4;
-        List<String> sites = fresh.sites();
+        List<String> sites = remainingSites();
         say("Shutting out the earlier release");
         old().catalog().shut(sites);
         Duration lease = Collections.max(List.of(old().longestLease(sites), config.lease()));
@@ -205,10 +214,9 @@ public final class Upgrade implements AutoCloseable {
 
     private void awaitCopies() {
         step = 5;
-        List<String> sites = fresh.sites();
+        List<String> sites = remainingSites();
         hosts.restartServers(true);
         hosts.startNewMovers();
-        leaveOutRetired(sites);
         MetadataStore metadata = fresh.store().metadata();
         List<OldStorages.Entry> all = fresh.await(new OldStorages(metadata)::all);
         List<OldStorages.Entry> left =
@@ -239,19 +247,23 @@ public final class Upgrade implements AutoCloseable {
                                 .orElse("")));
     }
 
-    /** A site that is lost meanwhile can be retired as ever. The old rings know nothing of that. */
-    private void leaveOutRetired(List<String> sites) {
-        List<String> retired = fresh.await(fresh.store().charters()::get).sites().stream()
-                .filter(it -> !sites.contains(it))
-                .toList();
+    /** Also tells the old rings of a site that has been retired during the upgrade. */
+    private List<String> remainingSites() {
+        List<String> sites = fresh.sites();
+        List<String> retired = retiredMeanwhile(sites);
         if (!retired.equals(leftOut)) {
-            for (String name : rings.rings().keySet()) {
+            for (String name : rings.ringNames()) {
                 try (RingTool ring = new RingTool(rings, name)) {
                     ring.leaveOut(retired, sites);
                 }
             }
             leftOut = retired;
         }
+        return sites;
+    }
+
+    private List<String> retiredMeanwhile(List<String> remaining) {
+        return fresh.await(fresh.store().charters()::get).sites().stream().filter(it -> !remaining.contains(it)).toList();
     }
 
     private String finish() {

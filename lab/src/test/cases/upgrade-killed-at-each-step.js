@@ -1,0 +1,174 @@
+// release: 8daf97dd
+// cluster: --sites 2 --nodes 3 --shared-ring --servers 2 --movers 1 --lease 6s --delay 40ms --node-heap 384 --frugal
+// `decant upgrade` is killed at each step, under checked traffic, and so are the movers and a new node while they copy. A server of the
+// earlier release is forgotten: it takes commands while the others restart, is paused until the tables are copied, and then wakes.
+// One write is on a single old replica. Everything that the cluster had must be there afterwards.
+'use strict';
+const {fs, dir, cluster, of, east, west, execFileSync, spawnSync, sleep, must, promise, probe, say, noise, call, until, create, write, kill, now, dead, decant} = require('./lib');
+const {earlier, launch, upgrade, traffic, same, answer, contents, reaches, move, keys} = require('./lib-upgrade');
+const old = (...args) => execFileSync(`${earlier}/decant`, [...args, '--dir', dir], {stdio: 'pipe'});
+const ready = async p => (await call(p, 'GET', '/readyz')).status === 200;
+const as = token => ({authorization: `Bearer ${token}`});
+const filled = async name => { const path = await create(name, 'hot', 4); await write(path, 'put', keys(300), key => ({key, pad: noise(200)})); await write(path, 'delete', keys(20)); return path; };
+
+/** What operators have done over the years. Gives the check that it is all still so. */
+async function history() {
+  const [kept, moved, gone, reborn] = await Promise.all(['kept', 'moved', 'gone', 'reborn'].map(filled));
+  await answer(east, 'PUT', `${kept}/docs/large`, {pad: noise(1e6)});
+  must((await answer(east, 'PUT', '/v1/placements/archive', {ring: 'hot', profile: 'cold'})).status < 300, 'no placement');
+  const purged = await move(east, moved, {shards: 2, retain: '0s'}, 'purged', 'first');
+  const retaining = await move(east, moved, {placement: 'archive', shards: 8, retain: '1h'});
+  await write(moved, 'put', ['after-the-move'], () => ({n: 1}));
+  const [goneHad, rebornHad] = [await contents(east, gone), await contents(east, reborn)];
+  for (const path of [gone, reborn]) await answer(east, 'DELETE', `${path}?retain=1h`, undefined, {'idempotency-key': 'deletion'});
+  await until(60, 'not deleted', async () => (await call(west, 'GET', reborn)).status === 404);
+  await write(await create('reborn'), 'put', ['second-life'], () => ({n: 2}));
+  const [reader, revoked] = [await issue(east, 'reader'), await issue(east, 'revoked')];
+  await answer(east, 'DELETE', `/v1/tokens/${revoked.id}`);
+  const reservation = (await answer(east, 'POST', `${kept}/reservations/reserved`)).json.reservation;
+  old('backup', `${dir}/backup`, '--table', 'kept');
+  const had = new Map(await Promise.all([kept, moved, reborn].map(async path => [path, await contents(east, path)])));
+  const audit = async () => (await answer(east, 'GET', '/v1/audit?limit=1000')).json.entries, audited = await audit();
+
+  return async () => {
+    for (const server of [east, west]) {
+      for (const [path, documents] of had) same(await contents(server, path), documents, `${path} in ${server.site}`);
+      same(await contents(server, gone, '&deleted=true'), goneHad, 'the deleted table');
+      same(await contents(server, reborn, '&deleted=true'), rebornHad, 'the deleted table whose name is used again');
+      same((await answer(server, 'GET', `${kept}/docs/k99`, undefined, as(reader.token))).status, 200, 'a token');
+      same((await answer(server, 'GET', `${kept}/docs/k99`, undefined, as(revoked.token))).status, 401, 'a revoked token');
+      same((await answer(server, 'GET', `${moved}/moves/${purged}`)).status, 200, 'an old move');
+    }
+    const entries = await audit();
+    same(entries.filter(it => audited.some(before => before.requestId === it.requestId)), audited, 'the audit record');
+    same((await answer(west, 'POST', `${moved}/moves`, {shards: 2, retain: '0s'}, {'idempotency-key': 'first'})).json.id, purged, 'a repeated move');
+    await answer(west, 'DELETE', `${reborn}?retain=1h`, undefined, {'idempotency-key': 'deletion'});
+    same((await answer(west, 'GET', reborn)).status, 200, 'the table after a repeated deletion');
+    decant('restore', `${dir}/backup`, '--table', 'kept', '--as', 'restored');
+    same(await contents(east, '/v1/tables/restored'), had.get(kept), 'the restored backup');
+    same((await answer(east, 'PUT', `${kept}/docs/reserved?reservation=${reservation}`, {n: 3})).status, 200, 'a reservation');
+    const back = await answer(east, 'POST', `${moved}/moves/${retaining}/cancel`);
+    same(back.status, 202, 'a rollback');
+    await reaches(east, moved, back.json.id, 'promoted');
+    await answer(east, 'POST', `${moved}/moves/${back.json.id}/expire`);
+    await reaches(east, moved, back.json.id, 'purged');
+    for (const server of [east, west]) same(await contents(server, moved), had.get(moved), 'the table after its rollback');
+  };
+}
+const issue = async (server, name) => (await answer(server, 'POST', '/v1/tokens', {name, role: 'reader'})).json;
+
+/** Writes each key to one node of the second site, which dies before it can pass them on or keep a hint. The movers stay dead. */
+async function loneWrites(paths) {
+  const nodes = cluster().processes.filter(p => p.role === 'storage'), holder = of('storage', west.site)[0], mark = `lone-${noise(12).replace(/\W/g, 'x')}`;
+  await Promise.all(cluster().processes.filter(p => p.role === 'mover').map(kill));
+  const reserved = await Promise.all(paths.map(async path => `${path}/docs/lone?reservation=${(await answer(west, 'POST', `${path}/reservations/lone`)).json.reservation}`));
+  const has = (p, text) => spawnSync('grep', ['-rqaF', text, `${p.dataDir}/commitlog`]).status === 0;
+  nodes.filter(p => p.name !== holder.name).forEach(p => process.kill(now(p).pid, 'SIGSTOP'));
+  const answers = reserved.map((url, i) => call(west, 'PUT', url, {mark: `${mark}-${i}`}));
+  await until(20, 'the writes did not reach the node', () => paths.every((_, i) => has(holder, `${mark}-${i}`)));
+  await Promise.all([...nodes, west].map(kill));
+  await Promise.all(answers);
+  nodes.forEach(p => fs.readdirSync(`${p.dataDir}/hints`).forEach(file => fs.rmSync(`${p.dataDir}/hints/${file}`)));
+  [...nodes, west].forEach(p => old('cluster', 'start', p.name));
+  for (const p of [...of('server', east.site), ...of('server', west.site)]) await until(240, `${p.name} is not ready`, () => ready(p));
+  return {mark, stillLone: () => must(!nodes.some(p => p.name !== holder.name && has(p, mark)), 'the lone writes have spread')};
+}
+
+/** A copy of a server, on a port of its own, that `cluster.json` does not list. */
+async function forgottenServer() {
+  const folder = `${dir}/forgotten`, from = `${dir}/conf/${east.name}`, server = {url: east.url.replace(/8080$/, '8081')};
+  fs.mkdirSync(folder);
+  fs.writeFileSync(`${folder}/java.args`, fs.readFileSync(`${from}/java.args`, 'utf8').replace(from, folder));
+  fs.writeFileSync(`${folder}/config.json`, JSON.stringify({...JSON.parse(fs.readFileSync(`${from}/config.json`)), name: 'forgotten', listen: server.url.slice('http://'.length)}));
+  const {child} = launch('java', [`@${folder}/java.args`]);
+  await until(120, 'the forgotten server is not ready', () => ready(server));
+  return {...server, signal: name => child.kill(name)};
+}
+
+probe('upgrade-killed-at-each-step', async () => {
+  const refusals = [['up'], ['start', east.name]].map(words => spawnSync('./decant', ['cluster', ...words, '--dir', dir], {encoding: 'utf8'}));
+  promise(refusals.every(it => it.status !== 0 && it.stderr.includes('decant upgrade')), `an old folder is not refused: ${refusals.map(it => it.stderr)}`);
+  const checkHistory = await history();
+  const [shared, lateMoved, lateGone] = await Promise.all(['shared', 'late-moved', 'late-gone'].map(filled)), doomed = await issue(east, 'doomed');
+  // Several tables, so that each site copies some.
+  const lonely = await Promise.all(keys(6).map(name => create(name)));
+  const lone = await loneWrites(lonely);
+  // The clients' tables need movers to be made, and these must not repair.
+  await answer(east, 'POST', '/v1/background/hold', {for: '10m'});
+  await answer(west, 'POST', '/v1/background/hold', {for: '10m'});
+  dead().forEach(name => old('cluster', 'start', name));
+  const forgotten = await forgottenServer(), clients = await traffic();
+  const [movedHad, goneHad] = [await contents(east, lateMoved), await contents(east, lateGone)];
+
+  const killedAt = async (pattern, seconds) => { const run = upgrade('--dir', dir); await run.says(pattern); await sleep(seconds); await run.kill(); say('killed'); };
+  await killedAt(/Step 1.*Founding/, 3);
+  await killedAt(/Step 2.*Copying the catalog/, 1);
+  await killedAt(/Step 3/, 3);
+  const waiting = upgrade('--dir', dir);
+  await waiting.says(/Still old: forgotten$/);
+
+  const refused = await call(east, 'PUT', '/v1/tables/too-soon', {placement: 'hot', shards: 1});
+  promise(refused.status === 503 && refused.text.includes('upgrade'), `a new server took a command too soon: ${refused.status}`);
+  for (const [writer, reader, n] of [[forgotten, east, 1], [east, forgotten, 2]]) {
+    const {reservation} = (await answer(reader, 'POST', `${shared}/reservations/both`)).json;
+    same((await answer(writer, 'PUT', `${shared}/docs/both?reservation=${reservation}`, {n})).status, 200, "the other release's reservation");
+    same((await answer(reader, 'GET', `${shared}/docs/both`)).json, {n}, "the other release's write");
+  }
+  await answer(forgotten, 'PUT', `${shared}/docs/only-old`, {n: 3});
+  await answer(forgotten, 'PUT', '/v1/tables/late', {placement: 'cold', shards: 2});
+  const lateMove = (await answer(forgotten, 'POST', `${lateMoved}/moves`, {placement: 'cold'}, {'idempotency-key': 'late'})).json.id;
+  await answer(forgotten, 'DELETE', `${lateGone}?retain=1h`);
+  const lateToken = await issue(forgotten, 'late');
+  await answer(forgotten, 'DELETE', `/v1/tokens/${doomed.id}`);
+  await until(30, 'no', async () => (await call(east, 'GET', shared, undefined, as(doomed.token))).status === 401 && (await call(east, 'GET', shared, undefined, as(lateToken.token))).status === 200)
+    .catch(() => promise(false, "an old server's tokens do not reach a new one"));
+
+  forgotten.signal('SIGSTOP');
+  const asleep = [call(forgotten, 'PUT', `${shared}/docs/woken`, {n: 4})];
+  await waiting.says(/Step 4.*Shutting/);
+  await sleep(0.3);
+  await waiting.kill();
+  await killedAt(/Step 4.*leases/, 1);
+  await killedAt(/Step 4.*Copying what/, 0.5);
+  await killedAt(/Step 5.*hold/, 0);
+  lone.stillLone();
+  same((await answer(east, 'GET', `${lateMoved}/moves/${lateMove}`)).json.state.replace('queued', 'created'), 'created', 'a move of a table that is not copied');
+
+  await answer(east, 'PUT', '/v1/background', {maxBytesPerSecond: 400e3});
+  for (const server of [east, west]) await answer(server, 'POST', '/v1/background/hold', {for: '1s'});
+  const copying = upgrade('--dir', dir);
+  await copying.says(/Step 5.* [1-9][\d,]*\.\d MB/);
+  await copying.kill();
+  await Promise.all([...cluster().processes.filter(p => p.role === 'mover'), of('storage', west.site).at(-1)].map(kill));
+  await answer(east, 'PUT', '/v1/background', {});
+  await killedAt(/Step 6/, 0);
+
+  // The old rings still run, and no longer get the writes.
+  await sleep(6);
+  await answer(east, 'PUT', `${shared}/docs/both`, {n: 5});
+  asleep.push(call(forgotten, 'GET', `${shared}/docs/both`), call(forgotten, 'DELETE', shared));
+  await sleep(0.5);
+  forgotten.signal('SIGCONT');
+  const woken = await Promise.all(asleep);
+  await sleep(5);
+  woken.push(await call(forgotten, 'GET', `${shared}/docs/both`), await call(forgotten, 'PUT', `${shared}/docs/woken`, {n: 4}), await call(forgotten, 'DELETE', shared));
+  // The first may have timed out while the server slept.
+  promise(woken.every((it, i) => it.status >= 500 || i === 0 && it.status === 0) && !await ready(forgotten), `the woken server answered ${woken.map(it => it.status)}`);
+  forgotten.signal('SIGKILL');
+
+  await upgrade('--dir', dir).succeeds();
+  promise(cluster().processes.every(p => !p.cql) && !dead().length, `old or dead processes are listed: ${dead()}`);
+  await upgrade('--dir', dir).succeeds();
+  await clients.finish();
+  for (const server of [east, west]) {
+    for (const [i, path] of lonely.entries()) same((await answer(server, 'GET', `${path}/docs/lone`)).json, {mark: `${lone.mark}-${i}`}, 'a write that one replica had');
+    same((await answer(server, 'GET', `${shared}/docs/only-old`)).json, {n: 3}, "an old server's last write");
+    await reaches(server, lateMoved, lateMove, 'promoted');
+    same(await contents(server, lateMoved), movedHad, 'the table that an old server had begun to move');
+    same(await contents(server, lateGone, '&deleted=true'), goneHad, 'the table that an old server had deleted');
+    await until(60, 'the table that an old server had created is not ready', async () => (await call(server, 'PUT', '/v1/tables/late/docs/k', {})).status === 200);
+  }
+  await checkHistory();
+  const broken = spawnSync('grep', ['-rh', 'invariant-broken', `${dir}/logs`], {encoding: 'utf8'}).stdout;
+  promise(!broken, broken);
+});
