@@ -19,6 +19,13 @@ const render = lines => {
 };
 const each = (processes, work) => Promise.all(processes.map(work));
 
+/** A server of this release beside a mover, from that one's configuration. */
+function extraServer(name, file, change) {
+  const config = JSON.parse(fs.readFileSync(file)), listen = config.listen.replace(/\d+$/, '8099');
+  fs.writeFileSync(`${dir}/${name}.json`, JSON.stringify({...change(config), name, listen}));
+  return {name, url: `https://${listen}`, child: launch('./decant', ['server', '--config', `${dir}/${name}.json`]).child};
+}
+
 async function earlierInstallation() {
   const nodes = listed('old').filter(p => p.role === 'storage'), services = listed('old').filter(p => p.role !== 'storage');
   await each(nodes, p => start('old', p, '--founding'));
@@ -57,6 +64,10 @@ verdict('upgrade-by-hand', async () => {
   await command.says(/Step 3.*Still old/);
   await restart('old', 'new', servers[0]);
   await command.kill();
+  // A new server that is paused is taken for gone, and must not serve the catalog that it knew when it wakes.
+  const sleeper = extraServer('sleeper', config[1], it => it);
+  await ready(sleeper);
+  sleeper.child.kill('SIGSTOP');
 
   command = upgrade(...config, '--go-back');
   await command.says(/Restart these servers on the earlier release.*east-server-1$/);
@@ -64,6 +75,11 @@ verdict('upgrade-by-hand', async () => {
   await command.succeeds();
   await each(movers, p => start('old', p));
   await move(east, table, {placement: 'hot', shards: 16});
+  const asleep = keys(8).map(key => call(sleeper, 'GET', `${table}/docs/${key}`));
+  sleeper.child.kill('SIGCONT');
+  const woken = (await Promise.all(asleep)).map(it => it.status);
+  promise(woken.every(status => status === 503), `a new server answered ${woken} after the upgrade was abandoned`);
+  sleeper.child.kill('SIGKILL');
   command = upgrade(...config);
   promise(await command.ended === 1 && /abandoned/.test(command.lines.at(-1)), 'an abandoned upgrade went on');
   await each(nodes, p => control('new', p, 'stop'));
@@ -75,15 +91,13 @@ verdict('upgrade-by-hand', async () => {
   await each(movers, p => control('old', p, 'stop'));
   await command.says(/Step 3.*Still old/);
   // Without the old rings, a server would take every table for empty.
-  const {storage, ...blind} = JSON.parse(fs.readFileSync(config[1])), stranger = {url: `https://${movers[0].address}:8099`};
-  fs.writeFileSync(`${dir}/blind.json`, JSON.stringify({...blind, name: 'blind', listen: stranger.url.slice('https://'.length)}));
-  const {child} = launch('./decant', ['server', '--config', `${dir}/blind.json`]);
+  const stranger = extraServer('blind', config[1], ({storage, ...rest}) => rest);
   const remains = p => p.site !== 'north', [last, ...others] = servers.filter(remains);
   for (const p of others) await restart('old', 'new', p);
   await until(120, 'the server without the old rings does not listen', async () => (await call(stranger, 'GET', '/healthz')).status === 200);
   const blindRead = await call(stranger, 'GET', `${table}/docs/k1`);
   promise(blindRead.status === 503, `a server without the old rings answered ${blindRead.status} ${blindRead.text}`);
-  child.kill('SIGKILL');
+  stranger.child.kill('SIGKILL');
   await each(listed('old').filter(p => !remains(p)), p => control('old', p, 'stop'));
   await each(nodes.filter(p => !remains(p)), p => control('new', p, 'stop'));
   await restart('old', 'new', last);

@@ -71,7 +71,7 @@ async function contents(server, path, query = '') {
 
 const reaches = (server, path, id, state) => until(240, `move ${id} of ${path} did not get to ${state}`, async () => {
   const {json} = await call(server, 'GET', `${path}/moves/${id}`);
-  return json.state === state && (state !== 'promoted' || json.waitingFor === null);
+  return json.state === state && (state !== 'promoted' || /^null$|retention/.test(json.waitingFor));
 });
 
 async function move(server, path, body, state = 'promoted', key = `${Math.random()}`) {

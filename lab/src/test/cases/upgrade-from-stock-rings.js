@@ -1,9 +1,10 @@
 // release: 8daf97dd
 // cluster: --sites 3 --nodes 1 --shared-ring --catalog-ring --servers 2 --movers 1 --lease 6s --delay 40ms --node-heap 384 --frugal
 // The tables and the catalog are on Cassandra's own daemon. They are upgraded under checked traffic, and a site is lost for good
-// while they are copied. The upgrade must wait for it, say so, and end once it is retired.
+// while they are copied. The upgrade must wait for it, say so, and go on once it is retired. One row has a wrong checksum, and must
+// stop its table's copy until a client replaces it.
 'use strict';
-const {fs, dir, cluster, of, east, west, execFileSync, spawnSync, must, promise, probe, noise, call, until, create, write, kill, decant} = require('./lib');
+const {fs, crypto, say, dir, cluster, of, east, west, execFileSync, spawnSync, must, promise, probe, noise, call, until, create, write, kill, decant} = require('./lib');
 const {earlier, upgrade, traffic, same, answer, contents, move, keys} = require('./lib-upgrade');
 const edit = (p, file, change) => fs.writeFileSync(`${dir}/conf/${p.name}/${file}`, change(fs.readFileSync(`${dir}/conf/${p.name}/${file}`, 'utf8')));
 const start = p => execFileSync(`${earlier}/decant`, ['cluster', 'start', p.name, '--dir', dir], {stdio: 'pipe'});
@@ -32,12 +33,31 @@ async function makeStock() {
   for (const p of services.filter(it => it.role === 'server')) await until(120, 'a server is not ready', async () => (await call(p, 'GET', '/readyz')).status === 200);
 }
 
+/** Runs one statement at every replica, in version 4 of Cassandra's protocol. */
+const cql = (node, statement) => new Promise((done, fail) => {
+  const sized = (bytes, body) => { const size = Buffer.alloc(bytes); size.writeUIntBE(body.length, 0, bytes); return Buffer.concat([size, Buffer.from(body)]); };
+  const frame = (opcode, ...parts) => Buffer.concat([Buffer.from([4, 0, 0, 0, opcode]), sized(4, Buffer.concat(parts))]);
+  const socket = require('node:net').connect(9042, node.address).on('error', fail).on('data', reply => {
+    if (reply[4] === 2) return socket.write(frame(7, sized(4, statement), Buffer.from([0, 5, 0])));
+    socket.destroy();
+    return reply[4] === 8 ? done() : fail(new Error(reply.toString()));
+  });
+  socket.write(frame(1, Buffer.from([0, 1]), sized(2, 'CQL_VERSION'), sized(2, '3.0.0')));
+});
+
+async function damagedDocument() {
+  const path = await create('damaged'), hash = crypto.createHash('sha256').update('k').digest().readBigUInt64BE() >> 2n, {id} = (await answer(east, 'GET', path)).json.primary;
+  const insert = `INSERT INTO decant_hot.rows (storage, shard, hash, key, cell) VALUES (0x${id}, 0, ${hash}, 'k', 0x${'01'.repeat(13)}7b7d)`;
+  await until(60, 'no damaged row', () => cql(of('storage', east.site, 'hot')[0], insert).then(() => true, e => say(e.message)));
+  return `${path}/docs/k`;
+}
+
 probe('upgrade-from-stock-rings', async () => {
   const lost = cluster().sites[2];
   await makeStock();
   const large = await create('large', 'cold', 2);
   await write(large, 'put', keys(12), () => ({pad: noise(1e6)}), 1);
-  const had = await contents(east, large), clients = await traffic([east.site, west.site]);
+  const damaged = await damagedDocument(), had = await contents(east, large), clients = await traffic([east.site, west.site]);
   await answer(east, 'PUT', '/v1/background', {maxBytesPerSecond: 20e3});
 
   const run = upgrade('--dir', dir);
@@ -46,7 +66,11 @@ probe('upgrade-from-stock-rings', async () => {
   await answer(east, 'PUT', '/v1/background', {});
   await run.says(/Step 5.*waiting for table /);
   must((await answer(east, 'POST', '/v1/retirements', {sites: [lost]})).status < 300, 'no retirement');
+  await run.says(/Step 5.*waiting for table damaged: .*checksum/);
+  same((await call(east, 'GET', damaged)).json.code, 'corrupt-document', 'a damaged document');
+  await answer(west, 'PUT', damaged, {n: 1});
   await run.succeeds();
+  same((await answer(east, 'GET', damaged)).json, {n: 1}, 'the document that replaced it');
 
   promise(of('storage').every(p => !p.cql), 'old nodes are listed');
   await clients.finish();

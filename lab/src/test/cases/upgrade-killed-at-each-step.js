@@ -92,7 +92,9 @@ probe('upgrade-killed-at-each-step', async () => {
   const [shared, lateMoved, lateGone] = await Promise.all(['shared', 'late-moved', 'late-gone'].map(filled)), doomed = await issue(east, 'doomed');
   // Several tables, so that each site copies some.
   const lonely = await Promise.all(keys(6).map(name => create(name)));
+  say('the cluster has a history');
   const lone = await loneWrites(lonely);
+  say('the lone writes are made');
   // The clients' tables need movers to be made, and these must not repair.
   await answer(east, 'POST', '/v1/background/hold', {for: '10m'});
   await answer(west, 'POST', '/v1/background/hold', {for: '10m'});

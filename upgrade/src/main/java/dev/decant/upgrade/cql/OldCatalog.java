@@ -23,8 +23,8 @@ public final class OldCatalog implements AutoCloseable {
     /** A process of the earlier release that starts quotes this in its log. */
     private static final String UPGRADED = "Shut by decant upgrade: run release 0.3.0 or later";
 
-    private static final String KEY = "key";
-    private static final String KEY_WHEN_SHUT = "key_before_upgrade";
+    static final String KEY = "key";
+    static final String KEY_WHEN_SHUT = "key_before_upgrade";
     private static final int PAGE_LINES = 256;
 
     /** @param keep what is left of its life, or zero */

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RingClient {
     private static final String LINES =
-            "SELECT key, writetime(value), value FROM %s.lines WHERE shelf = ? AND sheet = ? AND key >= ? LIMIT ?";
+            "SELECT KEY, writetime(value), value FROM %s.lines WHERE shelf = ? AND sheet = ? AND KEY >= ? LIMIT ?";
 
     private final Map<String, RingSession> rings = new LinkedHashMap<>();
     private final KeyspaceClient catalog;
@@ -34,9 +34,14 @@ public final class RingClient {
         return rows;
     }
 
-    /** Of a partition that all sites share, at this site's quorum. It fails once the catalog is {@linkplain OldCatalog#shut shut}. */
+    /** Of a partition that all sites share, at this site's quorum, whether or not the catalog is {@linkplain OldCatalog#shut shut}. */
     public CompletableFuture<List<MetadataRow>> readCatalog(MetadataPartition partition, String from, int limit) {
-        return catalog.prepare(LINES)
+        return readCatalog(OldCatalog.KEY, partition, from, limit)
+                .exceptionallyCompose(failure -> readCatalog(OldCatalog.KEY_WHEN_SHUT, partition, from, limit));
+    }
+
+    private CompletableFuture<List<MetadataRow>> readCatalog(String keyColumn, MetadataPartition partition, String from, int limit) {
+        return catalog.prepare(LINES.replace("KEY", keyColumn))
                 .thenCompose(select -> catalog.execute(
                         select.bind(partition.name(), partition.name(), from, limit), StatementProfile.QUICK))
                 .thenApply(answer -> {

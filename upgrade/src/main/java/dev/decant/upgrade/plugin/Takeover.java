@@ -27,7 +27,7 @@ public final class Takeover implements UpgradePlugin {
         watch.when(UpgradeStage.DONE).thenRun(() -> loop.after(Duration.ofMinutes(1), rings::close));
         Ports ports = new Ports(
                 loop,
-                new FollowedTokens(own.metadata(), rings::readCatalog, watch),
+                new BothCatalogs(own.metadata(), rings::readCatalog, watch),
                 new MirroredRows(own, new OldRows(rings.rows()), storages, () -> watch.hasReached(UpgradeStage.DONE)),
                 own.capacity(),
                 own.wakeup(),

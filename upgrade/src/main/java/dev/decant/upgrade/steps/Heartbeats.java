@@ -1,5 +1,9 @@
 package dev.decant.upgrade.steps;
 
+import java.util.Comparator;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.stream.Stream;
+
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.port.MetadataRow;
 import java.time.Duration;
@@ -20,6 +24,19 @@ final class Heartbeats {
     Heartbeats(Function<String, List<MetadataRow>> rowsOfSite, Duration silence) {
         this.rowsOfSite = rowsOfSite;
         this.silence = silence;
+    }
+
+    /** Of the rows of server registries, which both releases write alike. */
+    static Duration longestLease(Stream<MetadataRow> servers) {
+        return servers.map(row -> RecordCodec.read(row.value(), Heartbeats::leaseOf)).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+    }
+
+    private static Duration leaseOf(RecordCodec.In heartbeat) {
+        Duration lease = Duration.ofMillis(heartbeat.number());
+        heartbeat.text();
+        heartbeat.list(log -> Map.entry(log.text(), log.number()));
+        heartbeat.bytes();
+        return lease;
     }
 
     /** One that was killed counts until it has been silent long enough. One that stopped in good order has no row. */

@@ -127,7 +127,11 @@ final class NewCluster implements AutoCloseable {
         return processes.running(sites);
     }
 
-    List<MetadataRow> read(String site, MetadataPartition partition) {
+    Duration longestLease(List<String> sites) {
+        return Heartbeats.longestLease(sites.stream().flatMap(site -> read(site, ServerRegistry.PARTITION).stream()));
+    }
+
+    private List<MetadataRow> read(String site, MetadataPartition partition) {
         MetadataStore metadata = in(site).metadata();
         return await(() -> MetadataReads.all(
                 (from, limit) -> metadata.read(partition, from, limit), Limits.STANDARD.partitionPageLines()));

@@ -134,19 +134,7 @@ final class OldCluster implements AutoCloseable {
 
     /** Of any server that may hold one. */
     Duration longestLease(List<String> sites) {
-        return sites.stream()
-                .flatMap(site -> roster(site).stream())
-                .map(row -> RecordCodec.read(row.value(), OldCluster::leaseOf))
-                .max(Comparator.naturalOrder())
-                .orElse(Duration.ZERO);
-    }
-
-    private static Duration leaseOf(RecordCodec.In heartbeat) {
-        Duration lease = Duration.ofMillis(heartbeat.number());
-        heartbeat.text();
-        heartbeat.list(log -> Map.entry(log.text(), log.number()));
-        heartbeat.bytes();
-        return lease;
+        return Heartbeats.longestLease(sites.stream().flatMap(site -> roster(site).stream()));
     }
 
     private List<MetadataRow> roster(String site) {

@@ -97,6 +97,7 @@ public final class Upgrade implements AutoCloseable {
             hosts.restartServers(false);
             Waiting.whileAny(fresh.processes(sites), "Restart these servers on the earlier release, one at a time");
             fresh.reach(UpgradeStage.ABANDONED);
+            waitOut(fresh.longestLease(sites));
             old().unblockHandshakes(sites);
             hosts.startOldMovers();
             return hosts.abandon();
@@ -199,13 +200,17 @@ public final class Upgrade implements AutoCloseable {
         List<String> sites = remainingSites();
         say("Shutting out the earlier release");
         old().catalog().shut(sites);
-        Duration lease = Collections.max(List.of(old().longestLease(sites), config.lease()));
-        Duration wait = Collections.max(List.of(lease.plus(lease.dividedBy(5)), WRITES_IN_FLIGHT));
-        say("Waiting %d s for its leases to lapse".formatted(wait.toSeconds()));
-        sleep(wait);
+        waitOut(old().longestLease(sites));
         say("Copying what has changed in the catalog");
         copyCatalog(old().facts(), sites);
         fresh.reach(UpgradeStage.COPYING);
+    }
+
+    private void waitOut(Duration longestLease) {
+        Duration lease = Collections.max(List.of(longestLease, config.lease()));
+        Duration wait = Collections.max(List.of(lease.plus(lease.dividedBy(5)), WRITES_IN_FLIGHT));
+        say("Waiting %d s for leases to lapse".formatted(wait.toSeconds()));
+        sleep(wait);
     }
 
     private void copyCatalog(Map<String, List<Fact>> facts, List<String> sites) {

@@ -1,5 +1,8 @@
 package dev.decant.upgrade.plugin;
 
+import dev.decant.protocol.lease.ServerRegistry;
+import dev.decant.protocol.port.Unavailable;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.port.MetadataPartition;
@@ -14,33 +17,31 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/**
- * The catalog, in which each read of tokens first fetches what the old catalog has of them. Until it is shut out, a server of the
- * earlier release can make or revoke a token, and that must take effect here as soon as anywhere.
- */
-record FollowedTokens(MetadataStore own, OldReads old, UpgradeWatch watch) implements MetadataStore {
+/** The catalog of a process that may run beside the earlier release. */
+record BothCatalogs(MetadataStore own, OldReads old, UpgradeWatch watch) implements MetadataStore {
     private static final List<MetadataPartition> FOLLOWED = List.of(Tokens.PARTITION, FirstToken.PARTITION);
 
     interface OldReads {
         CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit);
     }
 
+    /** An old server can make or revoke a token, and that must take effect here as soon as anywhere. */
     @Override
     public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
-        if (!isFollowing() || !FOLLOWED.contains(partition)) {
+        if (watch.hasReached(UpgradeStage.COPYING) || !FOLLOWED.contains(partition)) {
             return own.read(partition, from, limit);
         }
         return old.read(partition, from, limit)
-                // It may have been shut since this process last looked.
+                // While the old catalog is being shut, its nodes may not agree on a column's name.
                 .exceptionallyCompose(failure -> watch.refresh()
                         .thenCompose(looked ->
-                                isFollowing() ? CompletableFuture.failedFuture(failure) : completedFuture(List.of())))
+                                mayGoBack() ? CompletableFuture.failedFuture(failure) : completedFuture(List.of())))
                 .thenCombine(
                         own.read(partition, from, limit), (theirs, ours) -> merge(partition, from, limit, theirs, ours))
                 .thenCompose(merged -> merged);
     }
 
-    private boolean isFollowing() {
+    private boolean mayGoBack() {
         return !watch.hasReached(UpgradeStage.SHUTTING_OUT);
     }
 
@@ -56,9 +57,17 @@ record FollowedTokens(MetadataStore own, OldReads old, UpgradeWatch watch) imple
                 : own.write(partition, lacking).thenCompose(written -> own.read(partition, from, limit));
     }
 
+    /** No lease is renewed once the upgrade is abandoned. The old movers then move tables, and this catalog would not show it. */
     @Override
     public CompletableFuture<Void> write(MetadataPartition partition, List<MetadataRow> rows) {
-        return own.write(partition, rows);
+        CompletableFuture<Void> written = own.write(partition, rows);
+        return mayGoBack() && partition.equals(ServerRegistry.PARTITION)
+                ? written.thenCompose(beaten -> watch.refresh()).thenRun(() -> {
+                    if (!watch.hasReached(UpgradeStage.CONVERTED)) {
+                        throw new Unavailable("the upgrade was abandoned");
+                    }
+                })
+                : written;
     }
 
     @Override
