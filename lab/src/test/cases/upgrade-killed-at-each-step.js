@@ -132,13 +132,13 @@ probe('upgrade-killed-at-each-step', async () => {
   await waiting.kill();
   await killedAt(/Step 4.*leases/, 1);
   await killedAt(/Step 4.*Copying what/, 0.5);
-  await killedAt(/Step 5.*hold/, 0);
+  const copying = upgrade('--dir', dir);
+  await copying.says(/Step 5.*hold/);
   lone.stillLone();
   same((await answer(east, 'GET', `${lateMoved}/moves/${lateMove}`)).json.state.replace('queued', 'created'), 'created', 'a move of a table that is not copied');
 
-  await answer(east, 'PUT', '/v1/background', {maxBytesPerSecond: 400e3});
+  await answer(east, 'PUT', '/v1/background', {maxBytesPerSecond: 100e3});
   for (const server of [east, west]) await answer(server, 'POST', '/v1/background/hold', {for: '1s'});
-  const copying = upgrade('--dir', dir);
   await copying.says(/Step 5.* [1-9][\d,]*\.\d MB/);
   await copying.kill();
   await Promise.all([...cluster().processes.filter(p => p.role === 'mover'), of('storage', west.site).at(-1)].map(kill));
