@@ -7,7 +7,7 @@ process.on('exit', () => children.forEach(child => child.kill('SIGKILL')));
 
 /** A command that runs beside the case. `ended` gives its exit code. */
 function launch(program, args, onLine = () => {}) {
-  const child = spawn(program, args, {stdio: ['ignore', 'pipe', 'pipe']}), run = {child, lines: []};
+  const child = spawn(program, args, {stdio: ['ignore', 'pipe', 'pipe'], env: {...process.env, DECANT_JAVA_OPTS: '-XX:TieredStopAtLevel=1 -XX:+UseSerialGC'}}), run = {child, lines: []};
   children.add(child);
   for (const stream of [child.stdout, child.stderr]) require('node:readline').createInterface(stream).on('line', line => { run.lines.push(line); onLine(line); });
   run.ended = new Promise(done => child.on('close', exit => { children.delete(child); run.exit = exit; done(exit); }));

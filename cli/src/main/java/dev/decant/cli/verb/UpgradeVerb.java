@@ -1,7 +1,5 @@
 package dev.decant.cli.verb;
 
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cli.terminal.ExitCode;
@@ -14,6 +12,7 @@ import dev.decant.upgrade.steps.RealHosts;
 import dev.decant.upgrade.steps.Upgrade;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -98,7 +97,8 @@ public final class UpgradeVerb implements Runnable {
             throw ExitCode.USAGE.because("give --retire or --go-back, but not both");
         }
         if (!lost.isEmpty() && !isSure) {
-            terminal.confirm("retire " + String.join(", ", lost) + " for good, and lose the writes that no other site has");
+            terminal.confirm(
+                    "retire " + String.join(", ", lost) + " for good, and lose the writes that no other site has");
         }
         try (Upgrade upgrade = new Upgrade(installation(), terminal::progress)) {
             if (!lost.isEmpty()) {

@@ -1,16 +1,16 @@
 package dev.decant.cluster.deploy;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.decant.server.json.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.decant.server.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class EarlierRenderTest {
@@ -23,7 +23,8 @@ class EarlierRenderTest {
         JsonNode config = render("new", "10.0.1.1", "upgradeFrom: " + dir.resolve("old"));
 
         assertThat(config.at("/storage/rings/main/contactPoints/0").asText()).isEqualTo("10.0.0.1:9042");
-        assertThat(config.at("/storage/rings/main/tls/trustedCertificates").asText()).isEqualTo("/etc/new/east-server-1/ca.pem");
+        assertThat(config.at("/storage/rings/main/tls/trustedCertificates").asText())
+                .isEqualTo("/etc/new/east-server-1/ca.pem");
         assertThat(config.has("bootstrapTokenSha256")).isTrue();
         assertThat(dir.resolve("new/secrets/token")).hasSameTextualContentAs(dir.resolve("old/secrets/token"));
         assertThat(dir.resolve("new/secrets/ca.pem")).hasSameTextualContentAs(dir.resolve("old/secrets/ca.pem"));
@@ -33,14 +34,18 @@ class EarlierRenderTest {
     @Test
     void aFirstTokenThatWasTakenOutByHandStaysRevoked() throws IOException {
         renderAsTheEarlierRelease("bootstrapTokenSha256");
-        assertThat(render("new", "10.0.1.1", "upgradeFrom: " + dir.resolve("old")).has("bootstrapTokenSha256")).isFalse();
+        assertThat(render("new", "10.0.1.1", "upgradeFrom: " + dir.resolve("old"))
+                        .has("bootstrapTokenSha256"))
+                .isFalse();
     }
 
     @Test
     void aNewNodeAtAnOldOnesAddressAndAFolderWithoutOldFilesAreRefused() throws IOException {
         renderAsTheEarlierRelease("");
-        assertThatThrownBy(() -> render("new", "10.0.0.1", "upgradeFrom: " + dir.resolve("old"))).hasMessageContaining("new addresses");
-        assertThatThrownBy(() -> render("new", "10.0.1.1", "upgradeFrom: " + dir.resolve("old/secrets"))).hasMessageContaining("has no config.json");
+        assertThatThrownBy(() -> render("new", "10.0.0.1", "upgradeFrom: " + dir.resolve("old")))
+                .hasMessageContaining("new addresses");
+        assertThatThrownBy(() -> render("new", "10.0.1.1", "upgradeFrom: " + dir.resolve("old/secrets")))
+                .hasMessageContaining("has no config.json");
         assertThat(dir.resolve("new")).doesNotExist();
     }
 

@@ -40,7 +40,8 @@ public final class RingClient {
                 .exceptionallyCompose(failure -> readCatalog(OldCatalog.KEY_WHEN_SHUT, partition, from, limit));
     }
 
-    private CompletableFuture<List<MetadataRow>> readCatalog(String keyColumn, MetadataPartition partition, String from, int limit) {
+    private CompletableFuture<List<MetadataRow>> readCatalog(
+            String keyColumn, MetadataPartition partition, String from, int limit) {
         return catalog.prepare(LINES.replace("KEY", keyColumn))
                 .thenCompose(select -> catalog.execute(
                         select.bind(partition.name(), partition.name(), from, limit), StatementProfile.QUICK))

@@ -1,13 +1,12 @@
 package dev.decant.upgrade.plugin;
 
-import dev.decant.protocol.lease.ServerRegistry;
-import dev.decant.protocol.port.Unavailable;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.server.UpgradeStage;
 import dev.decant.server.UpgradeWatch;
 import dev.decant.server.access.FirstToken;

@@ -1,17 +1,16 @@
 package dev.decant.upgrade.steps;
 
-import java.util.Comparator;
-import dev.decant.protocol.support.RecordCodec;
-import java.util.stream.Stream;
-
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Tells which processes of one kind still run, by whether their rows in each site's catalog go on changing. */
 final class Heartbeats {
@@ -28,7 +27,9 @@ final class Heartbeats {
 
     /** Of the rows of server registries, which both releases write alike. */
     static Duration longestLease(Stream<MetadataRow> servers) {
-        return servers.map(row -> RecordCodec.read(row.value(), Heartbeats::leaseOf)).max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+        return servers.map(row -> RecordCodec.read(row.value(), Heartbeats::leaseOf))
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
     }
 
     private static Duration leaseOf(RecordCodec.In heartbeat) {

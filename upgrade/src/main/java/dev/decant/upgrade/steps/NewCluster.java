@@ -1,30 +1,29 @@
 package dev.decant.upgrade.steps;
 
-import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.port.SiteFence;
-import dev.decant.protocol.sites.SiteRegistry;
-import dev.decant.operations.role.StorePorts;
-import dev.decant.server.port.UdpWakeupChannel;
-
-import java.net.InetAddress;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.operations.role.ClusterFounder;
+import dev.decant.operations.role.StorePorts;
 import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.SiteFence;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.server.Config;
 import dev.decant.server.FoundingPlan;
 import dev.decant.server.UpgradeStage;
+import dev.decant.server.port.UdpWakeupChannel;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.transfer.Barriers;
 import dev.decant.wire.process.NettyLoop;
+import java.net.InetAddress;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.HashMap;
@@ -116,7 +115,8 @@ final class NewCluster implements AutoCloseable {
         SiteRegistry registry = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
         await(() -> registry.refresh().thenCompose(read -> registry.retire(lost)));
         List<String> leaving = registry.facts().leaving();
-        for (String site : config.sites().stream().filter(it -> !leaving.contains(it)).toList()) {
+        for (String site :
+                config.sites().stream().filter(it -> !leaving.contains(it)).toList()) {
             SiteFence fence = in(site).fence();
             await(() -> fence.fence(leaving));
         }

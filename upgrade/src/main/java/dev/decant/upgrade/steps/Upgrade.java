@@ -89,7 +89,8 @@ public final class Upgrade implements AutoCloseable {
     public Optional<String> goBack(Optional<Duration> timeout) {
         step = 0;
         return persist(timeout, () -> {
-            if (stage().hasReached(UpgradeStage.SHUTTING_OUT) || !retiredMeanwhile(fresh.sites()).isEmpty()) {
+            if (stage().hasReached(UpgradeStage.SHUTTING_OUT)
+                    || !retiredMeanwhile(fresh.sites()).isEmpty()) {
                 throw new IllegalStateException(
                         "the earlier release is shut out, or a site is retired, so there is no way back: run decant upgrade to its end");
             }
@@ -268,7 +269,9 @@ public final class Upgrade implements AutoCloseable {
     }
 
     private List<String> retiredMeanwhile(List<String> remaining) {
-        return fresh.await(fresh.store().charters()::get).sites().stream().filter(it -> !remaining.contains(it)).toList();
+        return fresh.await(fresh.store().charters()::get).sites().stream()
+                .filter(it -> !remaining.contains(it))
+                .toList();
     }
 
     private String finish() {

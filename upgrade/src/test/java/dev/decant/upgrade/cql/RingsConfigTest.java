@@ -1,14 +1,14 @@
 package dev.decant.upgrade.cql;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import dev.decant.mover.config.Placement;
-import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.mover.config.Placement;
 import dev.decant.server.json.Json;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class RingsConfigTest {
     private static final String RING =
@@ -30,8 +30,7 @@ class RingsConfigTest {
     private static RingsConfig read(String coldRing, String builderRing) {
         String text = """
                 {"site": "east", "catalogRing": "main", "rings": {"main": %s, "builder": %s},
-                 "placements": {"cold": {"ring": "%s", "profile": "cold"}, "builder": {"ring": "%s", "profile": "hot"}}}"""
-                .formatted(RING, RING, coldRing, builderRing);
+                 "placements": {"cold": {"ring": "%s", "profile": "cold"}, "builder": {"ring": "%s", "profile": "hot"}}}""".formatted(RING, RING, coldRing, builderRing);
         return RingsConfig.of(Json.read(text.getBytes(UTF_8), JsonNode.class));
     }
 }

@@ -1,12 +1,13 @@
 package dev.decant.upgrade.steps;
 
-import dev.decant.server.FoundingPlan;
-import java.util.List;
-import dev.decant.store.format.NodeRef;
-import dev.decant.mover.config.Placement;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.server.FoundingPlan;
+import dev.decant.store.format.NodeRef;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class PlacementMapTest {
     private final PlacementMap map = new PlacementMap(new FoundingPlan(
@@ -23,7 +24,11 @@ class PlacementMapTest {
 
     @Test
     void addedAndClosedPlacementsStaySo() {
-        List<Placement> old = List.of(open("cold@main"), open("logs@main"), open("cold@main").close(), open("hot@stock").close());
+        List<Placement> old = List.of(
+                open("cold@main"),
+                open("logs@main"),
+                open("cold@main").close(),
+                open("hot@stock").close());
         assertThat(map.wanted(old, List.of("forgotten@main", "hot@stock")))
                 .extracting(it -> it.name() + (it.closed() ? " closed" : ""))
                 .containsExactly("cold@main closed", "forgotten@main closed", "hot@main", "logs@main");
@@ -34,7 +39,8 @@ class PlacementMapTest {
         assertThat(map.wanted(List.of(open("logs@stock").close()), List.of())).hasSize(2);
         assertThatThrownBy(() -> map.wanted(List.of(open("logs@stock").close()), List.of("logs@stock")))
                 .hasMessageContaining("placement logs has nowhere to go");
-        assertThatThrownBy(() -> map.wanted(List.of(open("logs@stock")), List.of())).hasMessageContaining("ring stock");
+        assertThatThrownBy(() -> map.wanted(List.of(open("logs@stock")), List.of()))
+                .hasMessageContaining("ring stock");
     }
 
     private static Placement open(String name) {
