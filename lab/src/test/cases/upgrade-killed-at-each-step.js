@@ -120,6 +120,7 @@ probe('upgrade-killed-at-each-step', async () => {
   await answer(forgotten, 'PUT', '/v1/tables/late', {placement: 'cold', shards: 2});
   const lateMove = (await answer(forgotten, 'POST', `${lateMoved}/moves`, {placement: 'cold'}, {'idempotency-key': 'late'})).json.id;
   await answer(forgotten, 'DELETE', `${lateGone}?retain=1h`);
+  for (const path of ['/v1/tables/late', `${lateMoved}/moves/${lateMove}`]) same((await call(east, 'GET', path)).status, 503, `a new server's word on ${path}`);
   const lateToken = await issue(forgotten, 'late');
   await answer(forgotten, 'DELETE', `/v1/tokens/${doomed.id}`);
   await until(30, 'no', async () => (await call(east, 'GET', shared, undefined, as(doomed.token))).status === 401 && (await call(east, 'GET', shared, undefined, as(lateToken.token))).status === 200)

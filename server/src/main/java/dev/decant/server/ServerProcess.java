@@ -83,7 +83,7 @@ public final class ServerProcess {
         List<RouteGroup> groups = new ArrayList<>(processRole.routes());
         groups.add(new HealthRoutes(this::isReady, components.meters()));
         this.listener = new HttpListener(
-                new Routes(groups, components.upgrade()::admit),
+                new Routes(groups, components.upgrade()),
                 components.authorizer(),
                 traffic,
                 Runtime.getRuntime().maxMemory());

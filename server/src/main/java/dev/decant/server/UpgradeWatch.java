@@ -1,5 +1,7 @@
 package dev.decant.server;
 
+import dev.decant.server.http.Routes;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.MetadataStore;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * The {@link UpgradeStage}, as one server or mover knows it. A process that does not know the old rings never gets past an
  * unfinished upgrade, as it would take a table that is still on them for an empty one.
  */
-public final class UpgradeWatch {
+public final class UpgradeWatch implements Routes.Gate {
     private static final Logger LOG = LoggerFactory.getLogger("upgrade");
     private static final Duration FIRST_RETRY = Duration.ofMillis(50);
     private static final Duration EVERY = Duration.ofSeconds(1);
@@ -56,11 +58,17 @@ public final class UpgradeWatch {
     }
 
     /** Refuses what this stage does not allow. Until the catalog answers, a call fails by itself. */
-    void admit(boolean isOperatorAction) {
+    @Override
+    public void admit(boolean isOperatorAction) {
         if ((stage != null || knowsOldRings)
                 && !hasReached(isOperatorAction ? UpgradeStage.COPYING : UpgradeStage.CONVERTED)) {
             throw new Unavailable(obstacle());
         }
+    }
+
+    @Override
+    public boolean mayLackOrders() {
+        return knowsOldRings && !hasReached(UpgradeStage.COPYING);
     }
 
     private void learn(UpgradeStage found) {

@@ -203,10 +203,7 @@ final class HttpExchange {
         if (listener.routes().isKnown(route)) {
             UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
         }
-        listener.routes().admit(route);
-        return route.isOperatorAction()
-                ? listener.authorizer().answerOnRecord(this, call)
-                : route.handler().answer(call);
+        return listener.routes().throughGate(route, () -> route.isOperatorAction() ? listener.authorizer().answerOnRecord(this, call) : route.handler().answer(call));
     }
 
     void countOp(int status) {

@@ -1,5 +1,9 @@
 package dev.decant.server.http;
 
+import dev.decant.protocol.support.Async;
+import java.util.function.Supplier;
+import dev.decant.protocol.port.Unavailable;
+
 import dev.decant.server.access.Role;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -18,15 +22,21 @@ public final class Routes {
     private final Route unknown =
             new Route(HttpMethod.GET, "/unknown", Role.READER, this::refuseUnknown).checkingPrefixItself();
 
-    /** Throws for a call with a token that must not be answered just now. */
+    /** What an upgrade changes about the calls that need a token. */
     public interface Gate {
-        void admit(boolean isOperatorAction);
+        /** Throws if the call must not be answered just now. */
+        default void admit(boolean isOperatorAction) {}
+
+        /** Whether another server of this site may have taken an order that this one cannot see yet. */
+        default boolean mayLackOrders() {
+            return false;
+        }
     }
 
     private final Gate gate;
 
     public Routes(List<RouteGroup> groups) {
-        this(groups, isOperatorAction -> {});
+        this(groups, new Gate() {});
     }
 
     public Routes(List<RouteGroup> groups, Gate gate) {
@@ -76,10 +86,21 @@ public final class Routes {
         return unknown;
     }
 
-    void admit(Route route) {
-        if (route.role() != null) {
-            gate.admit(route.isOperatorAction());
+    /** No table that is ready can be missing, so an answer about one document always stands. */
+    CompletableFuture<Reply> throughGate(Route route, Supplier<CompletableFuture<Reply>> answer) {
+        if (route.role() == null) {
+            return answer.get();
         }
+        gate.admit(route.isOperatorAction());
+        if (!gate.mayLackOrders() || route.lane() == Route.Lane.DOCUMENT || route == unknown) {
+            return answer.get();
+        }
+        return Async.call(answer)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Problem.of(failure).status() == 404
+                                ? new Unavailable("until decant upgrade has shut out the earlier release, only its servers can tell: "
+                                        + Async.cause(failure).getMessage())
+                                : failure));
     }
 
     boolean isKnown(Route route) {

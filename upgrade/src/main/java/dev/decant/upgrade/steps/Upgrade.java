@@ -52,6 +52,7 @@ public final class Upgrade implements AutoCloseable {
     private @Nullable OldCluster old;
     private final Set<String> said = new HashSet<>();
     private int step = 1;
+    private boolean areLeasesOver;
     private List<String> leftOut = List.of();
 
     public Upgrade(Installation hosts, Listener listener) {
@@ -199,9 +200,12 @@ public final class Upgrade implements AutoCloseable {
     private void shutOut() {
         step = 4;
         List<String> sites = remainingSites();
-        say("Shutting out the earlier release");
-        old().catalog().shut(sites);
-        waitOut(old().longestLease(sites));
+        if (!areLeasesOver) {
+            say("Shutting out the earlier release");
+            old().catalog().shut(sites);
+            waitOut(old().longestLease(sites));
+            areLeasesOver = true;
+        }
         say("Copying what has changed in the catalog");
         copyCatalog(old().facts(), sites);
         fresh.reach(UpgradeStage.COPYING);
