@@ -33,10 +33,11 @@ A checkpoint or a mark lies in the shared catalog, and could outlive the rows th
 - The first run hung when it started the new movers. A stopped mover's pid had gone to a thread of the kernel, which has no command line, and so looked like a process that is still dying.
 - A site that was lost between the servers' restart and the copy would have stopped the upgrade for good: the new servers took no retirement, and the old catalog could not be read at every replica. Hence `--retire`.
 - A review found that a paused new server could wake after `--go-back`, renew its lease, and serve a catalog that had stopped changing. A renewal now reads the stage too, and going back waits out a lease.
+- The promise check found that a new server answered `404` for a move that an old one had just taken. It now answers `503` until the second copy.
 
 ## Figures
 
-FIGURES
+All on five cores of a machine with a load average of 200 to 400. The first whole upgrade, of 2 sites with 3 nodes each and 58,356 documents, failed none of 43,642 requests. `upgrade-killed-at-each-step` failed none of 19,166.
 
 ## Tests
 

@@ -609,6 +609,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1501](1501-the-steps-on-groups.md) The steps on groups: a source that lags or dies, creations, and purges.
 - [1502](1502-agreement-as-an-age.md) Agreement as an age, and a repair as a barrier.
 - [1600](1600-cassandra-leaves-the-tree.md) Cassandra leaves the tree, and what its tests found in the new store.
+- [1620](1620-the-upgrade-is-one-copy-below-the-catalog.md) The upgrade is one copy below the catalog, and not a move for each table.
 - [1660](1660-the-cases-about-sites-on-the-own-store.md) The cases about sites, moves and the catalog, on the own store: four faults, and each old test's successor.
 - [1700](1700-the-simulator-runs-only-the-real-store.md) The simulator runs only the real store: each old story and test, and its successor.
 - [1680](1680-what-real-disks-found.md) What real disks found: the last of a disk, hung reads, and files that hold no rows.

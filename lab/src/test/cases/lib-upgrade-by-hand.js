@@ -32,9 +32,9 @@ async function earlierInstallation() {
   await each(nodes, p => control('old', p, 'wait'));
   install('old', services[0]);
   await run(`${earlier}/decant`, 'init', '--config', `${dir}/conf-old/${services[0].name}/config.json`);
-  await each(services, p => start('old', p));
-  await each(services.filter(p => p.role === 'server'), ready);
-  await each(listed('old').filter(p => p.site === 'south'), p => control('old', p, 'stop'));
+  await each(services.filter(p => p.site !== 'south'), p => start('old', p));
+  await each(those('old', 'server'), ready);
+  await each(nodes.filter(p => p.site === 'south'), p => control('old', p, 'stop'));
   await answer(east, 'POST', '/v1/retirements', {sites: ['south']});
   for (const server of [east, west]) await until(180, 'not retired', async () => await stateOf('south', server) === 'retired');
 }
@@ -93,7 +93,7 @@ verdict('upgrade-by-hand', async () => {
   // Without the old rings, a server would take every table for empty.
   const stranger = extraServer('blind', config[1], ({storage, ...rest}) => rest);
   const remains = p => p.site !== 'north', [last, ...others] = servers.filter(remains);
-  for (const p of others) await restart('old', 'new', p);
+  await each(['east', 'west'], async site => { for (const p of others.filter(it => it.site === site)) await restart('old', 'new', p); });
   await until(120, 'the server without the old rings does not listen', async () => (await call(stranger, 'GET', '/healthz')).status === 200);
   const blindRead = await call(stranger, 'GET', `${table}/docs/k1`);
   promise(blindRead.status === 503, `a server without the old rings answered ${blindRead.status} ${blindRead.text}`);

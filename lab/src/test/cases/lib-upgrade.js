@@ -15,7 +15,7 @@ function launch(program, args, onLine = () => {}) {
 }
 
 function upgrade(...args) {
-  const run = launch('./decant', ['upgrade', ...args], line => say('upgrade:', line));
+  const run = launch('./decant', ['upgrade', ...args], line => line !== run.lines.at(-2) && say('upgrade:', line));
   /** Gives the first such line that has not been given yet. */
   let seen = 0;
   run.says = async pattern => {
@@ -37,7 +37,7 @@ async function traffic(sites = cluster().sites) {
   const servers = {...cluster(), sites, processes: cluster().processes.filter(p => p.role === 'server' && sites.includes(p.site))};
   fs.writeFileSync(`${dir}/clients.json`, JSON.stringify(servers));
   const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/clients.json`, '--tables=6', '--docs=100', '--largest=3000', '--create', '--preload', '--searching', '--rate=60',
-    '--seconds=1500', `--until-file=${dir}/enough`, '--audit', `--windows=${dir}/windows.jsonl`, `--history=${dir}/history.bin`]);
+    '--seconds=1500', `--until-file=${dir}/enough`, '--audit', `--windows=${dir}/windows.jsonl`, `--history=${dir}/history.bin`], line => / [1-9][\d,]* failed/.test(line) && say('clients:', line));
   await until(240, () => `no traffic: ${load.lines.at(-1)}`, () => load.lines.some(line => line.startsWith('preloaded')));
   return {async finish() {
     fs.writeFileSync(`${dir}/enough`, '');

@@ -1,7 +1,5 @@
 package dev.decant.server;
 
-import dev.decant.server.http.Routes;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.MetadataStore;
@@ -9,6 +7,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.server.http.Routes;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;

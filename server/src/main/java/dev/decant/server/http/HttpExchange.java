@@ -203,7 +203,12 @@ final class HttpExchange {
         if (listener.routes().isKnown(route)) {
             UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
         }
-        return listener.routes().throughGate(route, () -> route.isOperatorAction() ? listener.authorizer().answerOnRecord(this, call) : route.handler().answer(call));
+        return listener.routes()
+                .throughGate(
+                        route,
+                        () -> route.isOperatorAction()
+                                ? listener.authorizer().answerOnRecord(this, call)
+                                : route.handler().answer(call));
     }
 
     void countOp(int status) {

@@ -1,9 +1,7 @@
 package dev.decant.server.http;
 
-import dev.decant.protocol.support.Async;
-import java.util.function.Supplier;
 import dev.decant.protocol.port.Unavailable;
-
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Role;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -11,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +97,9 @@ public final class Routes {
         return Async.call(answer)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Problem.of(failure).status() == 404
-                                ? new Unavailable("until decant upgrade has shut out the earlier release, only its servers can tell: "
-                                        + Async.cause(failure).getMessage())
+                                ? new Unavailable(
+                                        "until decant upgrade has shut out the earlier release, only its servers can tell: "
+                                                + Async.cause(failure).getMessage())
                                 : failure));
     }
 
