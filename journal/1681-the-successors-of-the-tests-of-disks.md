@@ -28,10 +28,10 @@ New are `full-of-its-own-rows`, `unreadable-sector` and `node-started-twice`.
 | old | successor, or why it is gone |
 | --- | --- |
 | `DamageIT`: three of a Bloom filter, a log that lost a write, and one that lost its end | `noHarmToADeadNodesFilesIsBelieved`, for each kind of file, and `aLogThatIsCutBetweenTwoRecordsIsNotTakenForAShortOne`. The node now starts with nobody to follow |
-| an index that goes bad, and an older file's data, under a running node | `rowsThatGoBadUnderARunningNodeAreNotBelieved`, `anOlderFilesContentUnderARunningNodeIsNotBelieved` |
-| damage that a catch-up meets, and a replica that missed a load | `damageThatANeighboursCatchUpMeetsIsNotPassedOnAndEndsNoProcess`, `aReplicaThatMissedAFillDoesNotTakeADamagedFile` |
+| an index that goes bad, and an older file's data, under a running node | `RotIT.rowsThatGoBadUnderARunningNodeAreNotBelieved`, `anOlderFilesContentUnderARunningNodeIsNotBelieved` |
+| damage that a catch-up meets, and a replica that missed a load | `RotIT.damageThatANeighboursCatchUpMeetsIsNotPassedOnAndEndsNoProcess`, `aReplicaThatMissedAFillDoesNotTakeADamagedFile` |
 | a log, or an SSTable, deleted before a kill | `aFileThatIsDeletedJustBeforeAKillIsMissed` |
-| a part of the schema lost, and damaged system tables and hints | `aNodeStartsWithoutItsOwnFilesAndItsCatalogs` |
+| a part of the schema lost, and damaged system tables and hints | `RotIT.aNodeStartsWithoutItsOwnFilesAndItsCatalogs` |
 | two of an emptied node's schema | Gone: there is no schema. An emptied node that lacks the catalog is not ready, in `StoreWorldTest` |
 | a neighbour's files, a neighbour's disk, and a disk swapped during a pull | `ForeignDisksIT`, which also has a neighbour's replica, and a folder of Cassandra's |
 | `RestartsIT`: all but three | The same in `RestartsIT`, with "log" for "change log" |
@@ -53,7 +53,7 @@ New are `full-of-its-own-rows`, `unreadable-sector` and `node-started-twice`.
 
 | old | successor, or why it is gone |
 | --- | --- |
-| `DiskCheckTest`, `CommitLogCheckTest`, `CommitLogProgressTest`, `InventoryTest`, `InventoryKeeperTest`, `WrittenChecksumsTest`, `ChunkChecksumsTest` | `DamagedFilesTest`, `BadSectorsTest` and `DamageIT`. The inventory and the checksums' own files are gone |
+| `DiskCheckTest`, `CommitLogCheckTest`, `CommitLogProgressTest`, `InventoryTest`, `InventoryKeeperTest`, `WrittenChecksumsTest`, `ChunkChecksumsTest` | `DamagedFilesTest`, `BadSectorsTest`, `DamageIT` and `RotIT`. The inventory and the checksums' own files are gone |
 | `DiskContinuityMarkerTest`, `MachineMemoryTest` | The proof, in `DamagedFilesTest` and `DiskContract`. It reads no clock and no file's time |
 | `DiskGenerationsTest`, `TestimonyTest`, `ReadGateTest`, `MissingRowsTest` | Gone with witnesses, hints and pulls. `JoiningTest` has the joins |
 | `DiskWatchdogTest` | `aWriteThatNeverEndsFailsTheDisk`, `aDiskWhoseWritesAllEndIsNotStalled`, `HungReadsTest`. A stalled replica no longer asks whether a quorum can take its place: it refuses, and never answers wrongly |
