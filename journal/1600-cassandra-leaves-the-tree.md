@@ -33,7 +33,7 @@ An old topology may list the ring `builder`. Rendering it as an ordinary ring wo
 | `BulkOnNodesIT`, `CassandraStoreIT`, the contracts of `BulkTransfer`, `ChangeLog` and the rest of `RowStore`; the tests of `bulk/`, `mover.copy`, `purge` and `repair`; `RingTest`, `RingHealthTest`, `PassedTimeTest`, `ProcessRestartTest`, and `MergeTest`'s on the last carry | Dropped with their code |
 | `DirectReadsTest`, `RequestHedgerTest`, `ReadMemoryBudgetTest` | `QuorumsTest` and `LargeReadsTest` |
 | `CatalogRestartsTest`, `RequiredSettingTest` | Dropped with stock rings. A site's catalog that may have forgotten a lease now shuts itself |
-| `RowsContract`'s and `CassandraRowsContract`'s tests of settling, gathering, look-ups and purges | Dropped with those methods of `RowStore` |
+| `RowsContract`'s and `CassandraRowsContract`'s tests of settling, gathering, look-ups and purges | Dropped with those methods of `RowStore`, as `MetadataStoreContract`'s test of gathering is with its method |
 | `MoveAdvisorTest.proposesNoMoveToTheBuilders…` | `TopologyFileTest.buildersOfAnOlderTopologyHoldNoTables` |
 | `SilentSitesTest.aSiteIsUpgraded…`, `BatchTest.aDriverWritesNoPause…` | Dropped: two releases no longer share a catalog |
 | `DocumentWritesTest`'s two about a held-up try whose version is ahead | They were expected to fail, and now assert. The row is held up and no longer its claim, before which no version is chosen. A new test holds up the claim |

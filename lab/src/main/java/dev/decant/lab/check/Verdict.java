@@ -27,16 +27,6 @@ public final class Verdict {
         }
     }
 
-    /** Answered reads, counting each row of a scan. */
-    public long reads() {
-        return reads;
-    }
-
-    /** Acknowledged writes. */
-    public long writes() {
-        return writes;
-    }
-
     public synchronized Map<ViolationKind, Long> broken() {
         return new EnumMap<>(broken);
     }

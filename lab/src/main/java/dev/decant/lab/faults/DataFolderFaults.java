@@ -79,16 +79,6 @@ public record DataFolderFaults(Path path) {
         return free();
     }
 
-    /** Takes all the space but this much. */
-    public void leaveFree(long bytes) {
-        makeRoom();
-        run(
-                "fallocate",
-                "-l",
-                String.valueOf(free() - bytes),
-                path.resolve(FILLER).toString());
-    }
-
     public long free() {
         return path.toFile().getUsableSpace();
     }

@@ -128,18 +128,6 @@ abstract class MetadataStoreContract {
         assertThat(read(partition, 1, "", 10)).containsExactly(here, there);
     }
 
-    @Test
-    void gatheringBringsWhatAnotherSiteHas() {
-        MetadataRow there = line("there", 1, "y");
-        subject.whileCut(() -> subject.call(1, ports -> ports.metadata().write(partition, List.of(there))));
-
-        List<MetadataRow> gathered =
-                subject.callUntilAnswered(0, ports -> ports.metadata().gather(partition, "", 10));
-
-        assertThat(gathered).containsExactly(there);
-        assertThat(read(partition, 0, "", 10)).containsExactly(there);
-    }
-
     private static MetadataRow line(String key, long stamp, String value) {
         return new MetadataRow(key, stamp, value.getBytes(UTF_8));
     }

@@ -55,11 +55,6 @@ public final class BatchingMetadataStore implements MetadataStore {
         return send(() -> metadata.settle(partition, from, limit));
     }
 
-    @Override
-    public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
-        return send(() -> metadata.gather(partition, from, limit));
-    }
-
     private <T> CompletableFuture<T> send(Supplier<CompletableFuture<T>> call) {
         if (nextBatch.isDone()) {
             Duration gather = batchingDelay.gather();

@@ -30,12 +30,6 @@ public record MetadataPartition(Scope scope, String name, Duration keep) {
         return everywhere(group + '#' + name);
     }
 
-    /** What it lies together with. One that is in no group has that to itself. */
-    public String group() {
-        int end = name.indexOf('#');
-        return end < 0 ? name : name.substring(0, end);
-    }
-
     public MetadataPartition keptFor(Duration duration) {
         return new MetadataPartition(scope, name, duration);
     }

@@ -33,7 +33,4 @@ public interface MetadataStore {
 
     /** Like {@link #read}, at a quorum of every site: what one site's quorum had, all have when it returns. */
     CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit);
-
-    /** Like {@link #read}, at every replica of every site that is not fenced: what any had, all have when it returns. */
-    CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit);
 }

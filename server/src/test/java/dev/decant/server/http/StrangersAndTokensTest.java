@@ -414,11 +414,6 @@ class StrangersAndTokensTest {
             return read(partition, from, limit);
         }
 
-        @Override
-        public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
-            return read(partition, from, limit);
-        }
-
         private NavigableMap<String, MetadataRow> rowsOf(MetadataPartition partition) {
             return partitions.computeIfAbsent(partition.name(), first -> new TreeMap<>());
         }

@@ -68,11 +68,6 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     }
 
     @Override
-    public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
-        return play(Verb.GATHER, partition.name(), () -> real.metadata().gather(partition, from, limit));
-    }
-
-    @Override
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
         return play(
                 new Call(machine, Verb.READ, storage, List.of(key.text())),

@@ -21,9 +21,6 @@ public record Call(Machine caller, Verb verb, Object target, List<?> payload) {
         SCAN,
         SETTLE,
         /** A read at a majority of all replicas. */
-        MEND,
-        GATHER,
-
         WRITE,
         ERASE
     }

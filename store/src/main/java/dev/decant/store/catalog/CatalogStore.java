@@ -11,8 +11,6 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.call.Answer;
-import dev.decant.store.call.Peers;
-import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -125,18 +123,6 @@ final class CatalogStore implements MetadataStore {
                         .map(Holder::site)
                         .distinct()
                         .map(it -> quorumOf(it, read))
-                        .toList());
-    }
-
-    @Override
-    public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
-        return read(
-                partition,
-                from,
-                limit,
-                (charter, read) -> Stream.concat(
-                                Stream.of(quorumOf(site, read)),
-                                holdersOf(charter, read).map(it -> alone(it, read)))
                         .toList());
     }
 
@@ -264,19 +250,6 @@ final class CatalogStore implements MetadataStore {
         CompletableFuture<List<Answer<Lines.Page>>> answers =
                 calls.read(where, read).thenApply(quorum -> where.equals(site) ? noteTime(quorum) : quorum);
         return new Side(where, answers, lacking -> calls.write(where, read.shard(), lacking, false));
-    }
-
-    private Side alone(Holder holder, Lines.Read read) {
-        Peers peers = quorums.peers();
-        return new Side(
-                holder.site(),
-                peers.call(holder, Lines.READ, new Lines.Reads(List.of(read)), limits.callTimeout())
-                        .thenApply(answer -> SharedCalls.pagesAt(0, List.of(answer))),
-                lacking -> peers.call(
-                        holder,
-                        ReplicaCalls.WRITE,
-                        new ReplicaCalls.Write(read.shard(), lacking, false),
-                        limits.callTimeout()));
     }
 
     private List<Answer<Lines.Page>> noteTime(List<Answer<Lines.Page>> quorum) {

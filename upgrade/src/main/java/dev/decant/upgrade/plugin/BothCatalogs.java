@@ -78,9 +78,4 @@ record BothCatalogs(MetadataStore own, OldReads old, UpgradeWatch watch) impleme
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return own.settle(partition, from, limit);
     }
-
-    @Override
-    public CompletableFuture<List<MetadataRow>> gather(MetadataPartition partition, String from, int limit) {
-        return own.gather(partition, from, limit);
-    }
 }
