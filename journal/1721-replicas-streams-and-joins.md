@@ -34,8 +34,11 @@ Two things grow without bound, slowly. Each join adds a log to its group's vecto
 | --- | --- | --- | --- |
 | 1 GB, at first | 6.4 s | 417 MB | 22 s |
 | 1 GB | 7.6 s | 36 MB | 9 s |
+| 10 GB | 3.9 s | 528 MB, of which the node itself 236 | 93 s |
 
-The first run failed. The write-ahead logs still held the end of the load, and a start reads them twice: once to check the records' types, and once in RocksDB.
+Each row is one run. The reads at 10 GB were not traced: compaction after the load is a guess, as the neighbours read as much as the node.
+
+The first run failed. A start reads the write-ahead logs twice, and they still held the end of the load.
 Smaller write buffers would have cost every busy replica more compaction. Instead a replica flushes once a burst is over, which is when ten seconds have added no more than a tenth to buffers of 4 MiB or more.
 So a node that reboots in the middle of heavy writes still reads its logs, whose size has a bound that does not grow with the data.
 
