@@ -620,3 +620,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1722](1722-the-remains-of-a-damaged-folder.md) The remains of a damaged folder.
 - [1760](1760-the-first-moves-were-three-times-slower.md) The first measurements beside 8daf97dd, and why moves were three times slower.
 - [1640](1640-eight-thousand-creations.md) Eight thousand creations brought the catalog down.
+- [1740](1740-the-promises-checked-from-outside.md) The promises, checked from outside: every run, what was found, and the review of the tests' successors.
