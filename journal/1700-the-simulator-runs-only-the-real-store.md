@@ -52,7 +52,7 @@ All others still run, under their names but for two in which "sweep" became "car
 | `RollbackTest` | `GroupMovesTest.aRollbackCarriesEachChangedKeyOnceAndInFewCalls` |
 | `OldCopiesTest` | The same, without its pages that fail |
 | `UnnamedPlacementTest`, five tests of builders in `PlacementTest`, `FirstDisksTest`, `StoreTest`, `SimulatedStoreTest` | No file names placements, and builders, first disks and the model are gone. `SimulatedNodesTest` and `SimulatedPortsTest` hold the real nodes to the ports' contracts |
-| `CatchUpSimulationTest` | The stories of joins, and the seeds' old and empty disks. A machine that is resumed with its memory is an assumption, and has no test in the simulator |
+| `CatchUpSimulationTest` | The stories of joins, and the seeds' old and empty disks. A machine that is resumed with its memory is an assumption, and keeps its test in `AssumptionsTest`, as does a target that gets old disks at the switch. The witnesses that found such a machine out are gone |
 | The variations in `StoriesTest` | Stories of their own: a-promotion-is-forgotten-and-its-destination-dies, a-catalog-with-empty-disks-hides-no-server, a-new-primary-is-emptied-at-the-moment-of-the-switch, a-deleted-table-is-exported-though-its-mirror-is-dead, a-creation-that-found-its-table-is-repeated-in-another-site, and those above. The one that ran without `settle-before-switch` is dropped, as it played code that no process runs |
 | `FirstTokenRestartsTest.aCatalogThatIsLostInEverySiteStillRefusesIt`, which was expected to fail | Such a catalog does not start until it is founded again |
 | `TokenRunsTest` | It lets late writes land and waits one minute, where it waited twelve. `TokensTest` steps a clock by 31 days, where it waited |

@@ -126,6 +126,16 @@ public final class Drive {
         }
     }
 
+    /** Gives an action that puts back what the machine's memory says of its folders now. */
+    public Runnable saveProofs() {
+        List<Runnable> restores = new ArrayList<>();
+        for (Folder folder : folders.values()) {
+            Folder.Proof proof = folder.proof;
+            restores.add(() -> folder.proof = proof);
+        }
+        return () -> restores.forEach(Runnable::run);
+    }
+
     public void loseProofs() {
         folders.values().forEach(folder -> folder.proof = null);
     }

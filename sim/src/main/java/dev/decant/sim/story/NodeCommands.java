@@ -27,6 +27,7 @@ final class NodeCommands {
     private final CallTraps traps;
     private final WireTraps wire;
     private final Map<SimulatedNode, Drive.Copy> copies = new LinkedHashMap<>();
+    private final Map<SimulatedNode, Runnable> memories = new HashMap<>();
     private final Map<SimulatedNode, List<Holder>> successors = new HashMap<>();
 
     NodeCommands(StoryWorld stage, CallTraps traps) {
@@ -68,6 +69,10 @@ final class NodeCommands {
                 case "crowd" -> node.drive().setCrowded(true);
                 case "spoil" ->
                     node.drive().folders().forEach(it -> it.spoil(words.word(3).getBytes(UTF_8)));
+                case "resume" -> {
+                    putBack(node);
+                    requireNonNull(memories.get(node)).run();
+                }
                 case "die" -> node.die();
                 case "pause" -> node.machine().pause(Faults.UNTIL_RECOVERED);
                 case "recover" -> node.recover();
@@ -83,6 +88,7 @@ final class NodeCommands {
 
     private void copy(SimulatedNode node) {
         copies.put(node, node.drive().copy());
+        memories.put(node, node.drive().saveProofs());
     }
 
     private void putBack(SimulatedNode node) {

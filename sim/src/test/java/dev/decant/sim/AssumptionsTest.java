@@ -1,0 +1,61 @@
+package dev.decant.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import dev.decant.sim.campaign.SafeguardRemover;
+import dev.decant.sim.story.Story;
+import org.junit.jupiter.api.Test;
+
+/** The faults that docs/guarantees.md assumes away. No fix is known, so each is expected to fail. */
+class AssumptionsTest {
+    private static final String BEFORE = """
+            deploy east
+            create hot/1
+            await table
+            wait 1s
+            """;
+
+    @Test
+    void aMachineThatIsResumedWithItsMemoryMakesNoStaleQuorum() {
+        String story = BEFORE + """
+                wire east-hot* * pull,catch-up refused
+                node east-hot1 copy
+                wire east-s1 east-hot3 write refused
+                put k 1
+                node east-hot1 resume,recover
+                wait 1s
+                """;
+        assertThat(tell(story.replace("resume", "put-back"))).doesNotContain(Story.BROKEN);
+
+        assumeFalse(tell(story).contains(Story.BROKEN + "P2"), "expected to fail: its memory vouches for the old disk");
+    }
+
+    @Test
+    void aTargetThatGetsOldDisksAtTheMomentOfTheSwitchIsNotReadAlone() {
+        String told = tell(BEFORE + """
+                move cold/4 as first held retain 1h
+                await first consistent
+                copy-disks cold in east
+                put k 1
+                trap east-m1 write promoted parked
+                promote first
+                await trap
+                wire * * inventory refused
+                put-back
+                release
+                await first promoted
+                wait 1s
+                get k
+                unwire
+                await document k 1
+                """);
+        assertThat(told).as("the old copy gives the write back").doesNotContain(Story.BROKEN);
+
+        assumeFalse(told.contains("get k\n  not found"), "expected to fail: some look is the last before the switch");
+    }
+
+    private static String tell(String story) {
+        return SafeguardRemover.all().tell(story, 1, null);
+    }
+}
