@@ -34,6 +34,7 @@ A checkpoint or a mark lies in the shared catalog, and could outlive the rows th
 - A site that was lost between the servers' restart and the copy would have stopped the upgrade for good: the new servers took no retirement, and the old catalog could not be read at every replica. Hence `--retire`.
 - A review found that a paused new server could wake after `--go-back`, renew its lease, and serve a catalog that had stopped changing. A renewal now reads the stage too, and going back waits out a lease.
 - The promise check found that a new server answered `404` for a move that an old one had just taken. It now answers `503` until the second copy.
+- In a local cluster with TLS, new nodes failed every handshake with each other. Each try at founding had issued their certificates anew, while they were reading them.
 
 ## Figures
 

@@ -55,11 +55,14 @@ public final class LocalUpgrade {
 
     public FoundingPlan addNodes(List<String> sites) {
         return edit(sites, files -> {
-            files.writeNodes();
             List<ClusterProcess> unlisted = files.nodes().stream()
                     .filter(node -> cluster.processes().stream()
                             .noneMatch(it -> it.name().equals(node.name())))
                     .toList();
+            // Only once, or a node that is starting might read one certificate and the key of the next.
+            if (!unlisted.isEmpty()) {
+                files.writeNodes();
+            }
             List<ClusterProcess> all = Stream.concat(cluster.processes(Role.STORAGE).stream(), unlisted.stream())
                     .toList();
             files.writeLink(all.stream().map(ClusterProcess::address).toList());
