@@ -1,23 +1,23 @@
 // Promise: a node never answers from a file that was changed. Its files are changed while it is paused for a moment, and it is then killed.
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
 'use strict';
-const {fs, execFileSync, dir, of, east, west, sleep, say, call, until, table, kill, start, promise, probe} = require('./lib');
+const {fs, execFileSync, dir, of, east, west, sleep, range, noise, say, call, until, table, kill, start, promise, probe} = require('./lib');
 const {log, signal, files} = require('./lib-returning-node'), {tableFiles, remove, stop, flush} = require('./lib-own-files');
 
 probe('changed-in-a-pause', async () => {
-  const [node] = of('storage'), path = await table('t'), doc = () => `${path}/docs/k${version}-key`, broken = [];
+  const [node] = of('storage'), path = await table('t'), doc = () => `${path}/docs/k${version}`, broken = [];
   const newest = pattern => tableFiles(node, pattern).sort((a, b) => fs.statSync(b).mtimeMs - fs.statSync(a).mtimeMs);
-  const holding = key => newest(/\.sst$/).filter(file => fs.readFileSync(file).includes(key));
+  const marks = range(20).map(() => noise(400)), holding = version => newest(/\.sst$/).find(file => fs.readFileSync(file).includes(marks[version].slice(100, 112)));
   let version = 0;
   const put = async () => {
     version++;
-    await until(60, 'no write', async () => (await call(east, 'PUT', doc(), {version})).status < 300);
+    await until(60, 'no write', async () => (await call(east, 'PUT', doc(), {version, mark: marks[version]})).status < 300);
     await until(60, 'not replicated', async () => (await call(west, 'GET', doc())).text?.includes(`"version":${version}`));
   };
   const harms = {
-    'an older file of rows, with its times': () => execFileSync('cp', ['-p', holding(`k${version - 1}-key`).at(-1), holding(`k${version}-key`)[0]]),
+    'an older file of rows, with its times': () => execFileSync('cp', ['-p', holding(version - 1), holding(version)]),
     'each MANIFEST is deleted': () => remove(files(node.dataDir, /MANIFEST/)),
-    'a file of rows is cut short': () => fs.truncateSync(holding(`k${version}-key`)[0], 10),
+    'a file of rows is cut short': () => fs.truncateSync(holding(version), 10),
     'the write-ahead logs are deleted': () => remove(files(node.dataDir, /\.log$/)),
     'an old disk is copied over it': () => execFileSync('cp', ['-a', `${dir}/old/.`, node.dataDir]),
   };
@@ -38,7 +38,7 @@ probe('changed-in-a-pause', async () => {
     let answer;
     await until(60, 'reads fail', async () => (answer = await call(east, 'GET', doc())).status % 500 >= 200);
     const isNoticed = /replica-joined/.test(log(node).slice(skip)), isRight = answer.text.includes(`"version":${version}`);
-    say(`${what}: ${isNoticed ? 'it joined' : 'taken as intact'}, and version ${version} reads as ${answer.text}`);
+    say(`${what}: ${isNoticed ? 'it joined' : 'taken as intact'}, and version ${version} reads as ${answer.text.slice(0, 12)}`);
     if (!isNoticed || !isRight) broken.push(what);
   }
   promise(!broken.length, `not noticed, or answered wrongly: ${broken.join('; ')}`);

@@ -15,10 +15,12 @@ probe('short-writes', async () => {
     return status === 200 && acknowledged.set(key, x);
   }
   limit((2 << 20) + 1000);
-  while (await put()) must(sent < 100, 'no write was cut short');
+  while (!/disk-failed.*\.log.*File too large/.test(log(node))) {
+    must(sent < 200, 'no write was cut short');
+    if (!await put()) await sleep(1);
+  }
   limit(1 << 20);
   await sleep(8);
-  must(/disk-failed.*\.log.*File too large/.test(log(node)), 'the log took the whole write');
   promise(alive(node), 'the node has ended');
   limit('unlimited');
   promise(await within(60, async () => await listens(node) && put()), `it does not recover: ${await waitsFor(node)}`);

@@ -174,7 +174,8 @@ final class Upkeep implements AutoCloseable {
 
     private static boolean isCompacting(RocksDisk disk) {
         try {
-            return disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
+            return disk.reclaimer().isBusy()
+                    || disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
         } catch (DiskFailure told) {
             return false;
         }
