@@ -34,6 +34,10 @@ The catalog's rows are taken down to 4 MiB, so leases go on and a table can be d
 
 Its age says nothing: a scan may be long, and a thread of the idle class may get no core for many seconds. A read hangs only if, at 60 looks in a row, its thread is in native code, has used no CPU since the last, and is asleep in the kernel.
 
+## Can the tests fail?
+
+`power-loss-control` loses writes, as it must. With the proof made to agree with any disk, the test of a log that is cut between two records failed, on the first rows that the node showed.
+
 ## What stays
 
 - A replica is rebuilt whole, beside the folder that was set aside. A node that is over half full, and finds all its replicas damaged at once, has no room for that.

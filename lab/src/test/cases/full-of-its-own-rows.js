@@ -15,7 +15,8 @@ probe('full-of-its-own-rows', async () => {
   await write(kept, 'put', keys, () => ({x: noise(2000)}), 50);
   let sent = 0;
   await Promise.all(range(4).map(async () => {
-    for (let refused = 0; refused < 10;) {
+    // A compaction that is under way may hold as much room as the rows take.
+    for (let refused = 0; refused < (acknowledged.length / 20 > DISK_MIB / 2 ? 10 : 180);) {
       const some = range(20).map(() => `k${sent++}`), {results = []} = (await batch(east, large, 'put', some, () => ({x: noise(50000)}))).json;
       const taken = some.filter((_, i) => results[i]?.status === 200);
       acknowledged.push(...taken);
