@@ -15,6 +15,12 @@ An old topology may list the ring `builder`. Rendering it as an ordinary ring wo
 - **Gets of large documents starved the lease.** Six batches that each read 64 documents of 1 MiB put 384 MB on the one connection that a server has to a node, and its lease lapsed behind them. The pacing had been part of the Cassandra adapter. A replica now answers a first read of a row over 16 KiB with its size alone, and `LargeReads` lets 8 MiB be under way. That costs such a get one more round trip within its site. Remembering each table's recent sizes would spare that, but would make the small rows of a mixed table wait too, so it was not built. A lane of its own for the catalog would have saved the lease, and not the small reads.
 - **The console kept an idempotency key after a refusal,** so an operator who corrected the form was refused again. That had nothing to do with the store.
 - **`/v1/nodes` showed no load, compactions or damaged files.** The rig read the missing count of compactions as zero, and so would have ended its count early. Nodes now report all three.
+- **The release archive could start no process.** It took the CQL driver's older logging API, while the source tree took the newer. Only `ReleaseIT` runs the archive.
+
+## Two cores
+
+These were measured on cores that other work shared. The demo's small form ran 24 processes on 20,000 documents, and took 310 s on one core; it was not timed on two. It now runs 16 on 10,000, with both placements on one ring, and took 59 s on two.
+`mvn verify` took 12 min 37 s, of which the simulator had 4 min 42 s. The stories that break each rule, and the run that is told twice, now belong to `-Pall` alone, and `FirstTokenTest` renders two hosts instead of twelve. It then took 9 min 36 s. One or more tests failed in both runs, and were let pass so as to get the time.
 
 ## Tests that were changed or dropped
 
