@@ -49,4 +49,4 @@ All on five cores of a machine with a load average of 200 to 400. The first whol
 | a row with a wrong checksum, in `OperationCases` | `upgrade-from-stock-rings` plants one on the ring |
 | the cases about stock rings, whose faults went with them | `upgrade-from-stock-rings` |
 | `DirectReadsTest`, `CatalogRestartsTest`, `RequiredSettingTest`, and the case of `ReadMemoryBudgetTest` for a size that a replica told | Dropped with their code. The plug-in reads only through CQL, holds no lease on a ring, and has no doctor |
-| | `upgrade-killed-at-each-step` and `upgrade-by-hand` are new |
+| | `upgrade-killed-at-each-step`, `upgrade-by-hand` and `upgrade-goes-back` are new |

@@ -19,13 +19,6 @@ const render = lines => {
 };
 const each = (processes, work) => Promise.all(processes.map(work));
 
-/** A server of this release beside a mover, from that one's configuration. */
-function extraServer(name, file, change) {
-  const config = JSON.parse(fs.readFileSync(file)), listen = config.listen.replace(/\d+$/, '8099');
-  fs.writeFileSync(`${dir}/${name}.json`, JSON.stringify({...change(config), name, listen}));
-  return {name, url: `https://${listen}`, child: launch('./decant', ['server', '--config', `${dir}/${name}.json`]).child};
-}
-
 async function earlierInstallation() {
   const nodes = listed('old').filter(p => p.role === 'storage'), services = listed('old').filter(p => p.role !== 'storage');
   await each(nodes, p => start('old', p, '--founding'));
@@ -62,36 +55,10 @@ verdict('upgrade-by-hand', async () => {
   await command.says(/Stop these old movers: east-mover-1, west-mover-1, north-mover-1/);
   await each(movers, p => control('old', p, 'stop'));
   await command.says(/Step 3.*Still old/);
-  await restart('old', 'new', servers[0]);
-  await command.kill();
-  // A new server that is paused is taken for gone, and must not serve the catalog that it knew when it wakes.
-  const sleeper = extraServer('sleeper', config[1], it => it);
-  await ready(sleeper);
-  sleeper.child.kill('SIGSTOP');
-
-  command = upgrade(...config, '--go-back');
-  await command.says(/Restart these servers on the earlier release.*east-server-1$/);
-  await restart('new', 'old', servers[0]);
-  await command.succeeds();
-  await each(movers, p => start('old', p));
-  await move(east, table, {placement: 'hot', shards: 16});
-  const asleep = keys(8).map(key => call(sleeper, 'GET', `${table}/docs/${key}`));
-  sleeper.child.kill('SIGCONT');
-  const woken = (await Promise.all(asleep)).map(it => it.status);
-  promise(woken.every(status => status === 503), `a new server answered ${woken} after the upgrade was abandoned`);
-  sleeper.child.kill('SIGKILL');
-  command = upgrade(...config);
-  promise(await command.ended === 1 && /abandoned/.test(command.lines.at(-1)), 'an abandoned upgrade went on');
-  await each(nodes, p => control('new', p, 'stop'));
-  fs.rmSync(`${dir}/data-new`, {recursive: true});
-  await each(nodes, p => start('new', p));
-
-  command = upgrade(...config);
-  await command.says(/Stop these old movers/);
-  await each(movers, p => control('old', p, 'stop'));
-  await command.says(/Step 3.*Still old/);
   // Without the old rings, a server would take every table for empty.
-  const stranger = extraServer('blind', config[1], ({storage, ...rest}) => rest);
+  const {storage, ...blind} = JSON.parse(fs.readFileSync(config[1])), listen = blind.listen.replace(/\d+$/, '8099');
+  fs.writeFileSync(`${dir}/blind.json`, JSON.stringify({...blind, name: 'blind', listen}));
+  const stranger = {url: `https://${listen}`, ...launch('./decant', ['server', '--config', `${dir}/blind.json`])};
   const remains = p => p.site !== 'north', [last, ...others] = servers.filter(remains);
   await each(['east', 'west'], async site => { for (const p of others.filter(it => it.site === site)) await restart('old', 'new', p); });
   await until(120, 'the server without the old rings does not listen', async () => (await call(stranger, 'GET', '/healthz')).status === 200);
@@ -115,7 +82,7 @@ verdict('upgrade-by-hand', async () => {
   await restart('new', 'new', servers[0]);
   promise(!fs.readFileSync(`${dir}/conf-new/${servers[0].name}/config.json`, 'utf8').includes('contactPoints'), 'the old rings are still rendered');
   await clients.finish();
-  await move(east, table, {placement: 'cold', shards: 2, retain: '0s'}, 'purged');
+  await move(east, table, {placement: 'hot', shards: 2, retain: '0s'}, 'purged');
   for (const server of [east, west]) {
     same(await contents(server, table), had, `the table in ${server.site}`);
     for (const site of ['north', 'south']) same(await stateOf(site, server), 'retired', `the retired site ${site}`);

@@ -81,4 +81,17 @@ async function move(server, path, body, state = 'promoted', key = `${Math.random
   return started.json.id;
 }
 
-module.exports = {earlier, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};
+const ready = async p => (await call(p, 'GET', '/readyz')).status === 200;
+
+/** A server with the release and the configuration that this one has now, which `cluster.json` does not list. */
+async function copyOf(original, name, port) {
+  const folder = `${dir}/${name}`, from = `${dir}/conf/${original.name}`, server = {url: original.url.replace(/\d+$/, port)};
+  fs.mkdirSync(folder);
+  fs.writeFileSync(`${folder}/java.args`, fs.readFileSync(`${from}/java.args`, 'utf8').replace(from, folder));
+  fs.writeFileSync(`${folder}/config.json`, JSON.stringify({...JSON.parse(fs.readFileSync(`${from}/config.json`)), name, listen: server.url.slice('http://'.length)}));
+  const {child} = launch('java', [`@${folder}/java.args`]);
+  await until(120, `server ${name} is not ready`, () => ready(server));
+  return {...server, signal: signal => child.kill(signal)};
+}
+
+module.exports = {earlier, ready, copyOf, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};

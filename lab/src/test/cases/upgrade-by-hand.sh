@@ -1,5 +1,5 @@
 # A rendered installation with TLS and passwords, and a retired site, is upgraded as docs/upgrading.md says, under checked traffic.
-# The operator does only what the command asks for, once goes back, and loses another site halfway. lib-upgrade-by-hand.js plays it.
+# The operator does only what the command asks for, and loses another site halfway. lib-upgrade-by-hand.js plays it.
 set -u
 dir=$(mktemp -d -t case-upgrade-by-hand-XXXX)
 finish() {

@@ -5,9 +5,8 @@
 // One write is on a single old replica. Everything that the cluster had must be there afterwards.
 'use strict';
 const {fs, dir, cluster, of, east, west, execFileSync, spawnSync, sleep, must, promise, probe, say, noise, call, until, create, write, kill, now, dead, decant} = require('./lib');
-const {earlier, launch, upgrade, traffic, same, answer, contents, reaches, move, keys} = require('./lib-upgrade');
+const {earlier, ready, copyOf, upgrade, traffic, same, answer, contents, reaches, move, keys} = require('./lib-upgrade');
 const old = (...args) => execFileSync(`${earlier}/decant`, [...args, '--dir', dir], {stdio: 'pipe'});
-const ready = async p => (await call(p, 'GET', '/readyz')).status === 200;
 const as = token => ({authorization: `Bearer ${token}`});
 const filled = async name => { const path = await create(name, 'hot', 4); await write(path, 'put', keys(300), key => ({key, pad: noise(200)})); await write(path, 'delete', keys(20)); return path; };
 
@@ -74,17 +73,6 @@ async function loneWrites(paths) {
   return {mark, stillLone: () => must(!nodes.some(p => p.name !== holder.name && has(p, mark)), 'the lone writes have spread')};
 }
 
-/** A copy of a server, on a port of its own, that `cluster.json` does not list. */
-async function forgottenServer() {
-  const folder = `${dir}/forgotten`, from = `${dir}/conf/${east.name}`, server = {url: east.url.replace(/8080$/, '8081')};
-  fs.mkdirSync(folder);
-  fs.writeFileSync(`${folder}/java.args`, fs.readFileSync(`${from}/java.args`, 'utf8').replace(from, folder));
-  fs.writeFileSync(`${folder}/config.json`, JSON.stringify({...JSON.parse(fs.readFileSync(`${from}/config.json`)), name: 'forgotten', listen: server.url.slice('http://'.length)}));
-  const {child} = launch('java', [`@${folder}/java.args`]);
-  await until(120, 'the forgotten server is not ready', () => ready(server));
-  return {...server, signal: name => child.kill(name)};
-}
-
 probe('upgrade-killed-at-each-step', async () => {
   const refusals = [['up'], ['start', east.name]].map(words => spawnSync('./decant', ['cluster', ...words, '--dir', dir], {encoding: 'utf8'}));
   promise(refusals.every(it => it.status !== 0 && it.stderr.includes('decant upgrade')), `an old folder is not refused: ${refusals.map(it => it.stderr)}`);
@@ -99,7 +87,7 @@ probe('upgrade-killed-at-each-step', async () => {
   await answer(east, 'POST', '/v1/background/hold', {for: '10m'});
   await answer(west, 'POST', '/v1/background/hold', {for: '10m'});
   dead().forEach(name => old('cluster', 'start', name));
-  const forgotten = await forgottenServer(), clients = await traffic();
+  const forgotten = await copyOf(east, 'forgotten', 8081), clients = await traffic();
   const [movedHad, goneHad] = [await contents(east, lateMoved), await contents(east, lateGone)];
 
   const killedAt = async (pattern, seconds) => { const run = upgrade('--dir', dir); await run.says(pattern); await sleep(seconds); await run.kill(); say('killed'); };
