@@ -35,6 +35,7 @@ A checkpoint or a mark lies in the shared catalog, and could outlive the rows th
 - A review found that a paused new server could wake after `--go-back`, renew its lease, and serve a catalog that had stopped changing. A renewal now reads the stage too, and going back waits out a lease.
 - The promise check found that a new server answered `404` for a move that an old one had just taken. It now answers `503` until the second copy.
 - In a local cluster with TLS, new nodes failed every handshake with each other. Each try at founding had issued their certificates anew, while they were reading them.
+- With 40 tables, a starved node left the copy's writes unanswered for 5 s, and clients share their lane. A mover now writes two chunks at a time, and not up to 24. The nodes' budgets still do not pace these writes.
 
 ## Figures
 

@@ -15,6 +15,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.transfer.Barriers;
 import dev.decant.upgrade.cql.CqlRowStore;
@@ -35,6 +36,9 @@ final class RingChunks {
     private static final int PAGE_ROWS = 2000;
     private static final long CHUNK_BYTES = 4 << 20;
 
+    /** A node cannot tell these writes from clients', who would wait behind all that is under way. */
+    private static final int WRITES_AT_ONCE = 2;
+
     /** Bounds a chunk of tiny rows. */
     private static final int MOST_PAGES = 16;
 
@@ -42,6 +46,7 @@ final class RingChunks {
     private final Settings settings;
     private final CqlRowStore rings;
     private final Barriers barriers;
+    private final ConcurrencyLimiter writes = new ConcurrencyLimiter(() -> WRITES_AT_ONCE);
 
     RingChunks(StoreClient store, Settings settings, CqlRowStore rings) {
         this.store = store;
@@ -105,8 +110,8 @@ final class RingChunks {
             return completedFuture(chunk);
         }
         Storage to = pass.to();
-        return store.rows()
-                .write(to, page.rows().stream().filter(Row::isIntact).toList(), true)
+        return writes.pass(() -> store.rows()
+                        .write(to, page.rows().stream().filter(Row::isIntact).toList(), true))
                 .thenCompose(written -> spread(to, range))
                 .thenCompose(everywhere -> readBack(to, range))
                 .thenApply(held -> {
