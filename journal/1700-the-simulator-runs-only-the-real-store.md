@@ -55,6 +55,7 @@ All others still run, under their names but for two in which "sweep" became "car
 | `CatchUpSimulationTest` | The stories of joins, and the seeds' old and empty disks. A machine that is resumed with its memory is an assumption, and keeps its test in `AssumptionsTest`, as does a target that gets old disks at the switch. The witnesses that found such a machine out are gone |
 | The variations in `StoriesTest` | Stories of their own: a-promotion-is-forgotten-and-its-destination-dies, a-catalog-with-empty-disks-hides-no-server, a-new-primary-is-emptied-at-the-moment-of-the-switch, a-deleted-table-is-exported-though-its-mirror-is-dead, a-creation-that-found-its-table-is-repeated-in-another-site, and those above. The one that ran without `settle-before-switch` is dropped, as it played code that no process runs |
 | `FirstTokenRestartsTest.aCatalogThatIsLostInEverySiteStillRefusesIt`, which was expected to fail | Such a catalog does not start until it is founded again |
+| Two tests that pause a process at a call, in `BatchTest` and `DocumentWritesTest` | They aim at the very write that they are about, since on real nodes its other calls time out in the pause. Their assertions are the same |
 | `TokenRunsTest` | It lets late writes land and waits one minute, where it waited twelve. `TokensTest` steps a clock by 31 days, where it waited |
 | The model's faults and checks | Lost hints and change logs are gone. Dead, full and replaced nodes are in `NodeFaults`. `RepairClaims` is `AgreementClaims`, and `PurgeChecker` is part of `RecoveryChecks`, with no grace |
 

@@ -825,7 +825,7 @@ class BatchTest {
         Machine driver =
                 applyAndFindDriver("batch b\nt0 placement=cold retain=0s hold=true\nt1 placement=cold hold=true");
         driver.clocks().stepWall(Duration.ofHours(1).toNanos());
-        pauseAt(driver, call -> !call.steps().isEmpty());
+        pauseAt(driver, call -> call.table().equals("t0") && !call.steps().isEmpty());
         await(() -> steps.stream().filter("consistent"::equals).count() >= 2);
         world.runFor(Duration.ofSeconds(5));
         if (!everySiteKnows) {
