@@ -28,7 +28,7 @@ A case that is not listed is unchanged. In the others, "reboot" is now `cluster 
 | `old-disk-hears-a-retired-site` | the same | It waits 40 s, not 20, for the link to drop its notices, and so has lost its excuse for `UNSURE` |
 | `emptied-node-hears-a-retired-site` | the same | It starts a mover once the node is back. **It first ended with "reads fail":** only a mover opens a shard that all of a site's replicas have lost. Rows that had crossed would still show |
 | `founding-twice` | the same | No flag founds anything, so `decant init` is run again and again beside the emptied node |
-| `pull-outlasts-a-retirement` | the same | A pull is no longer all or nothing. So neither the node's files nor its documents may exceed what it had at the retirement |
+| `pull-outlasts-a-retirement` | the same | A pull is no longer all or nothing. So no document may reach the node's logs after the retirement, and it may serve no more than it had then |
 | `ring-loses-all-disks` | the same | `repair reopen` takes the place of `init`, and until then the tables must refuse clients |
 | `woken-mover-undoes-a-retirement` | the same | A paused node holds the fence open for a lease, so the mover is sure to be stopped halfway |
 | `a-fence-splits-the-other-side` (outside) | the same, in the project | As the last |
@@ -53,4 +53,22 @@ A case that is not listed is unchanged. In the others, "reboot" is now `cluster 
 ## Can they fail?
 
 On a build whose nodes heed no fence, all five cases about what a retired site can still send said `FAIL`. Four found its writes or its deletion in the remaining site.
-`pull-outlasts-a-retirement` failed sooner, as the node went on waiting for the retired site, so its check of late rows has not been seen to fail.
+`pull-outlasts-a-retirement` failed sooner, as the node went on waiting for the retired site, so its check of late rows has not been seen to fail. That was before it counted documents in place of bytes.
+
+## Verdicts
+
+Up to seven cases ran at once on five cores, while other work kept the machine's load between 170 and 400.
+
+| cases | commits | verdict |
+| --- | --- | --- |
+| The 75 outside cases | 3cafaf5e to 48fe5434 | 73 ok. `founding-twice` and `tokens-run-out-for-good` were `UNSURE`, and ok after their fixes |
+| The same, again | 13 on b082e9f2, 26 on b949c9f3, 36 on 6a5f56d4 | 74 ok. `power-loss` was `UNSURE`: see below |
+| Six of the longest of those | `power-loss` on 29d2fbcf, the others on b868f8db | All ok |
+| The project's 22 cases of this area that CI plays | 7b5da598, and again 29d2fbcf | All ok, both times |
+| Its 23 that are played by hand | 29d2fbcf | All ok |
+
+Three of those by hand were `UNSURE` when first played, for the reasons in the table above: the two about clocks, and `move-after-a-lost-site-drops-its-writes`.
+
+**One failure has no proven cause.** In `power-loss` on b082e9f2, the first site's nodes had joined within half a minute of their start. A minute later the nodes of both sites began to miss the 5 s limit of calls, and a server had no lease for the rest of the case's 120 s.
+No answer was wrong. The nodes' disks were two layers of loop devices on a disk that other tests were filling: the kernel's pressure figure for I/O was about 55% soon after, and taking the cluster down took nearly two minutes.
+Nothing was changed for it. It was played again to sample the nodes' threads, on b949c9f3, and once more on 29d2fbcf. Both said ok, as had a run on 1866c3b3, which does not show that the disk was the cause.
