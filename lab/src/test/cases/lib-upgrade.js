@@ -32,13 +32,22 @@ function upgrade(...args) {
   return run;
 }
 
+const TABLES = ['--tables=6', '--docs=100', '--largest=3000'], FILL = ['--create', '--preload'];
+let isFilled = false;
+
+/** Makes the clients' tables ahead of their traffic, which then needs no mover. */
+async function fillClientTables() {
+  const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/cluster.json`, ...TABLES, ...FILL, '--audit', `--windows=${dir}/windows.jsonl`, `--history=${dir}/filling.bin`]);
+  must(isFilled = await load.ended === 0, `no tables for the clients: ${load.lines.at(-1)}`);
+}
+
 /** Clients in these sites, whose every answer is recorded. `finish` scans the tables in each, and holds the record to the promises. */
 async function traffic(sites = cluster().sites) {
   const servers = {...cluster(), sites, processes: cluster().processes.filter(p => p.role === 'server' && sites.includes(p.site))};
   fs.writeFileSync(`${dir}/clients.json`, JSON.stringify(servers));
-  const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/clients.json`, '--tables=6', '--docs=100', '--largest=3000', '--create', '--preload', '--searching', '--rate=60',
+  const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/clients.json`, ...TABLES, ...isFilled ? [] : FILL, '--searching', '--rate=60',
     '--seconds=1500', `--until-file=${dir}/enough`, '--audit', `--windows=${dir}/windows.jsonl`, `--history=${dir}/history.bin`], line => / [1-9][\d,]* failed/.test(line) && say('clients:', line));
-  await until(240, () => `no traffic: ${load.lines.at(-1)}`, () => load.lines.some(line => line.startsWith('preloaded')));
+  await until(240, () => `no traffic: ${load.lines.at(-1)}`, () => load.lines.some(line => /^preloaded| at 60\/s/.test(line)));
   return {async finish() {
     fs.writeFileSync(`${dir}/enough`, '');
     promise(await load.ended === 0, `the clients' record breaks a promise: ${load.lines.slice(-4).join(' ')}`);
@@ -94,4 +103,4 @@ async function copyOf(original, name, port) {
   return {...server, signal: signal => child.kill(signal)};
 }
 
-module.exports = {earlier, ready, copyOf, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};
+module.exports = {earlier, ready, copyOf, fillClientTables, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};

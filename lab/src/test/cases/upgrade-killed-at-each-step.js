@@ -5,7 +5,7 @@
 // One write is on a single old replica. Everything that the cluster had must be there afterwards.
 'use strict';
 const {fs, dir, cluster, of, east, west, execFileSync, spawnSync, sleep, must, promise, probe, say, noise, call, until, create, write, kill, now, dead, decant} = require('./lib');
-const {earlier, ready, copyOf, upgrade, traffic, same, answer, contents, reaches, move, keys} = require('./lib-upgrade');
+const {earlier, ready, copyOf, fillClientTables, upgrade, traffic, same, answer, contents, reaches, move, keys} = require('./lib-upgrade');
 const old = (...args) => execFileSync(`${earlier}/decant`, [...args, '--dir', dir], {stdio: 'pipe'});
 const as = token => ({authorization: `Bearer ${token}`});
 const filled = async name => { const path = await create(name, 'hot', 4); await write(path, 'put', keys(300), key => ({key, pad: noise(200)})); await write(path, 'delete', keys(20)); return path; };
@@ -80,13 +80,13 @@ probe('upgrade-killed-at-each-step', async () => {
   const [shared, lateMoved, lateGone] = await Promise.all(['shared', 'late-moved', 'late-gone'].map(filled)), doomed = await issue(east, 'doomed');
   // Several tables, so that each site copies some.
   const lonely = await Promise.all(keys(6).map(name => create(name)));
+  await fillClientTables();
   say('the cluster has a history');
   const lone = await loneWrites(lonely);
   say('the lone writes are made');
-  // The clients' tables need movers to be made, and these must not repair.
+  // So that the new movers copy nothing before they are told to.
   await answer(east, 'POST', '/v1/background/hold', {for: '10m'});
   await answer(west, 'POST', '/v1/background/hold', {for: '10m'});
-  dead().forEach(name => old('cluster', 'start', name));
   const forgotten = await copyOf(east, 'forgotten', 8081), clients = await traffic();
   const [movedHad, goneHad] = [await contents(east, lateMoved), await contents(east, lateGone)];
 
