@@ -29,6 +29,9 @@ No run was slower to recover than the documents allow.
 | a5eda076 | small | 648639 | 39,955 | ok |
 | ae6ab6ff | three | 991230 | 57,367 | ok |
 | ba203fef | small | 529268 | 50,300 | ok |
+| 29d2fbcf | rings | 464422 | 40,151 | ok |
+| b868f8db | three | 26010 | 50,333 | ok |
+| b868f8db | wide | 730828 | 39,306 | ok |
 
 On so few cores a run has only some 20 to 30 faults, and few of disks. So a copy of the checker had its faults come sooner, and got new ones.
 
@@ -39,6 +42,7 @@ On so few cores a run has only some 20 to 30 faults, and few of disks. So a copy
 | 4f6084e8 | `small`. Twice, two or all three of a site's disks | 314933 | 24,143 | ok |
 | ba203fef | 3 sites with one node in each ring, those clocks, and no faults of disks | 753809 | 66,399 | ok |
 | 4f6084e8 | An upgrade from 8daf97dd, killed four times, amid pauses, kills and cuts, with operators at work from step 3 | 139722 | 73,100 | **FAIL**: a move was forgotten. See below |
+| 29d2fbcf | The same after the fix, on three rings of one node a site. A first try was killed in step 3 and taken back, and moves were ordered on the old release. The second was killed twice | 289242 | 60,141 | ok |
 
 ## What was found
 
@@ -68,7 +72,7 @@ Not tried from outside: TLS under faults, thousands of tables, outages of hours,
 ## The successors of old tests
 
 A script listed each test file, method and story of 8daf97dd that is gone, and looked for it in the tables of [1561](1561-the-fault-scenarios-on-the-own-store.md), 1600, 1620, 1660, 1681 and 1700.
-The differences were read for all scenarios, the runner of scenarios and cases, `SecureClusterIT`, `ClusterVerbsIT`, `OperationCases`, the cases of power and stalled disks, and five cases about retirements. The other successors, the simulator's among them, were checked only against their tables.
+The differences were read for all scenarios, the runner of scenarios and cases, `SecureClusterIT`, `ClusterVerbsIT`, `OperationCases`, the cases of power and stalled disks, `DocumentWritesTest`, and five cases about retirements. The other successors, the simulator's among them, were checked only against their tables.
 
 No limit, rate or seed that we read had been loosened. These were weaker:
 
