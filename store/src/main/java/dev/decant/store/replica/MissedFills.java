@@ -28,6 +28,7 @@ final class MissedFills {
     private record Copy(Shard shard, boolean isUrgent) {}
 
     private static final int MOST_DEMANDED = 1024;
+    private static final int TRIES_AT_A_START = 3;
 
     private final Core core;
     private final Links links;
@@ -61,9 +62,34 @@ final class MissedFills {
                 .thenCompose(lacking -> copy(neighbour.from(), lacking, true).thenApply(done -> !lacking.isEmpty()));
     }
 
-    /** For a replica that votes without a join. A neighbour that is silent, or fails, is left for later. */
-    CompletableFuture<Void> copyFromAllWhoAnswer() {
-        return withEachNeighbour(this::copyAll);
+    /**
+     * For a replica that votes without a join. A fill that it missed is on both neighbours, so one that votes will do. Each gets
+     * several patient tries, as a process that has just started is slow. If all fail, the shards are left for later.
+     */
+    CompletableFuture<Void> copyFromAVoter() {
+        CompletableFuture<Void> copied = new CompletableFuture<>();
+        ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
+        List<Holder> neighbours = core.context().neighbours();
+        Async.forEach(neighbours, neighbours.size(), it -> tryToCopy(it, TRIES_AT_A_START, turns, copied))
+                .whenComplete((tried, failure) -> copied.complete(null));
+        return copied;
+    }
+
+    private CompletableFuture<Void> tryToCopy(
+            Holder from, int tries, ConcurrencyLimiter turns, CompletableFuture<Void> copied) {
+        return links.call(from, PeerCalls.PING, Call.NOTHING)
+                .thenCompose(answer -> turns.pass(() -> copyAll(answer)).thenRun(() -> {
+                    if (answer.voice().voting()) {
+                        copied.complete(null);
+                    }
+                }))
+                .exceptionallyCompose(failure -> {
+                    core.reportIfBug(failure);
+                    return tries == 1 || copied.isDone()
+                            ? Async.done()
+                            : Async.sleep(core.loop(), core.limits().retryAfter())
+                                    .thenCompose(rested -> tryToCopy(from, tries - 1, turns, copied));
+                });
     }
 
     /** The storage is live, so its fill is over, and its shard has no replica to spare. */

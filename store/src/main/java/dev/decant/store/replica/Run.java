@@ -79,7 +79,7 @@ final class Run implements LocalReplica {
         backstop.start();
         if (vote.isVoting()) {
             mayLackFills = true;
-            fills.copyFromAllWhoAnswer().thenRun(() -> mayLackFills = false);
+            fills.copyFromAVoter().thenRun(() -> mayLackFills = false);
         }
         // Streams beside the first attempt would only fetch the same rows twice more.
         vote.joinIfNeeded().thenRun(() -> core.after(Duration.ZERO, this::watchRoster));

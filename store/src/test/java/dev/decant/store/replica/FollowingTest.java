@@ -293,6 +293,21 @@ class FollowingTest {
     }
 
     @Test
+    void aRestartWaitsForAMissedShardThoughTheFirstCallsAreLost() {
+        group.node(2).kill();
+        Shard shard = TestGroup.shard(2);
+        group.nodes.subList(0, 2).forEach(it -> group.loop.await(it.run().markFilled(shard, "t", Lineage.NONE)));
+
+        group.node(2).isSilent = true;
+        group.node(2).start();
+        group.loop.pass(ofSeconds(2));
+        group.node(2).isSilent = false;
+
+        group.loop.until(group.node(2)::votes, ofSeconds(10));
+        assertThat(group.node(2).run().shard(shard).state()).isEqualTo(ShardState.FILLED);
+    }
+
+    @Test
     void aMissedFillIsCopiedWithinTheSiteAfterAGrace() {
         Shard shard = TestGroup.shard(2);
         Lineage lineage = Lineage.NONE.raise(SHARD.storage(), LogVector.of(1, 1));
