@@ -41,7 +41,7 @@ A checkpoint or a mark lies in the shared catalog, and could outlive the rows th
 
 All on five cores of a machine with a load average of 200 to 400. The first whole upgrade, of 2 sites with 3 nodes each and 58,356 documents, failed none of 43,642 requests. `upgrade-killed-at-each-step` failed none of 19,166, `upgrade-from-stock-rings` none of 13,041, and the scenario none of 27,503. With TLS, going back and a lost site in one run, 53 of 27,599 and then 89 of 31,585 could not connect, while some answers took 14 to 25 s.
 
-The first run of `upgrade-goes-back` failed, as 396 of 28,372 requests got `503`, and it allows 1%. No answer was wrong. A site's only new node was silent for about 25 s after the copy had ended, and so was its old one. Two other clusters were starting on the same cores, so starvation is the likely cause, but that was not shown.
+The first run of `upgrade-goes-back` failed, as 396 of 28,372 requests got `503`, and it allows 1%. No answer was wrong. A site's only new node was silent for about 25 s after the copy had ended, and so was its old one. Two other clusters were starting on the same cores, so starvation is the likely cause, but that was not shown. A second run, unchanged and on calmer cores, failed none of 11,365. `upgrade-by-hand` without going back failed none of 15,201, but its slowest 1% still took 8 s, for a reason that was not found.
 
 A cluster of 3cafaf5e with TLS and two rings, which was down and had lost its nodes' markers, was upgraded by hand. Its 132,344 documents took 209 s to copy beside two other clusters, and were all there. The copy's speed on an idle machine was not measured.
 
