@@ -32,6 +32,8 @@ No run was slower to recover than the documents allow.
 | 29d2fbcf | rings | 464422 | 40,151 | ok |
 | b868f8db | three | 26010 | 50,333 | ok |
 | b868f8db | wide | 730828 | 39,306 | ok |
+| 5a0ffab2 | small, 3 minutes | 724538 | 36,324 | ok |
+| 5a0ffab2 | rings, 2.5 minutes | 722675 | 24,524 | ok |
 
 On so few cores a run has only some 20 to 30 faults, and few of disks. So a copy of the checker had its faults come sooner, and got new ones.
 
