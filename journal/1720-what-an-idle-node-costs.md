@@ -38,6 +38,21 @@ A wrong guess was that wake-ups themselves cost most: the shared tick saved a fi
 
 Under the same load, a killed node was ready 5.4, 2.5 and 1.6 s after its start, having used 2.6, 2.1 and 1.7 s of CPU.
 
+### On a quiet machine
+
+That proportion was a wrong guess. These are of `cluster up --sites 4 --nodes 3` on 32 quiet cores, with one empty table, over 20 s that began 35 s after its creation, so the compilers may still have been at work. The two commits took three turns each.
+Half of the 24 nodes hold the catalog, for 16 servers and movers. The figures were not labelled by node, but fall into two clear halves, and we take the dearer for those.
+
+| | 8daf97dd | 9f733df1 |
+| --- | --- | --- |
+| cores of the cheaper twelve | 0.043 to 0.100 | 0.017 to 0.023 |
+| cores of the dearer twelve | 0.114 to 0.296 | 0.059 to 0.087 |
+| MB of the smaller twelve | 1,677 to 1,699 | 165 to 192 |
+| MB of the larger twelve | 1,694 to 1,721 | 193 to 240 |
+| seconds from a killed node's start until it is ready, nine times | | 1.05 to 1.36 |
+
+So a node without the catalog is at the target of 0.02, and one with it three to four times over.
+
 ## Founding
 
 A site's own catalog stays shut for 1.2 leases after a join beside a replica that did not vote. The first three replicas always join so, and `decant init` waited that out.
