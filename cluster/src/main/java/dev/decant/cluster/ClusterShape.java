@@ -87,8 +87,7 @@ public final class ClusterShape {
      */
     @Option(
             names = "--frugal",
-            description =
-                    "Less CPU in the first minutes, less speed after (default: on few cores, unless --frugal=false).")
+            description = "Less CPU in the first minutes, less speed after (default: on few cores without TLS).")
     private @Nullable Boolean frugal;
 
     public ClusterShape racks(int count) {

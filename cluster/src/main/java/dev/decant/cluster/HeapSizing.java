@@ -24,9 +24,11 @@ record HeapSizing(ClusterShape shape, MachineResources machine) {
         return new JvmSize(128, clamp(machine.cores() / 8, 1, 2), isFrugal());
     }
 
+    /** The quick compiler does not use the processor's AES, so under it TLS took over half of a node's time. Journal 1641. */
     private boolean isFrugal() {
-        return shape.frugal()
-                .orElse(machine.cores() < 8 || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers());
+        boolean hasFewCores =
+                machine.cores() < 8 || 2 * machine.cores() < shape.storageNodes() + shape.serversAndMovers();
+        return shape.frugal().orElse(hasFewCores && !shape.secure());
     }
 
     private static int clamp(long value, int least, int most) {

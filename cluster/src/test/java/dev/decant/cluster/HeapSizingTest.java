@@ -8,7 +8,13 @@ import picocli.CommandLine;
 
 class HeapSizingTest {
     @ParameterizedTest
-    @CsvSource({"--frugal=false, 2, false", "--frugal, 64, true", "--sites=1, 2, true", "--sites=1, 64, false"})
+    @CsvSource({
+        "--frugal=false, 2, false",
+        "--frugal, 64, true",
+        "--sites=1, 2, true",
+        "--sites=1, 64, false",
+        "--secure, 2, false"
+    })
     void theMachineDecidesOnlyIfTheOperatorHasNot(String flag, int cores, boolean frugal) {
         ClusterShape shape = CommandLine.populateCommand(new ClusterShape(), flag);
         ClusterShape passedOn = CommandLine.populateCommand(
