@@ -10,11 +10,13 @@ import org.rocksdb.SstFileReader;
 
 /** Checks one file after another, so that rows which nobody reads do not rot on all their replicas unnoticed. */
 final class Scrubber {
-    private static final Duration ROUND = Duration.ofDays(14);
+    private static final Duration SHORTEST_ROUND = Duration.ofSeconds(30);
+    private static final Duration LONGEST_ROUND = Duration.ofDays(14);
+    private static final long SMALL_BYTES = 128 << 20;
     private static final Duration LONGEST_REST = Duration.ofHours(1);
 
     private final Database database;
-    private long dueNanos = System.nanoTime() + LONGEST_REST.toNanos();
+    private long dueNanos = System.nanoTime() + SHORTEST_ROUND.toNanos();
     private @Nullable String last;
 
     Scrubber(Database database) {
@@ -23,14 +25,24 @@ final class Scrubber {
 
     /** One thread calls it, every second or so. */
     void checkIfDue(BooleanSupplier isHeld) {
-        if (System.nanoTime() - dueNanos >= 0 && !isHeld.getAsBoolean()) {
+        long now = System.nanoTime();
+        // Several small files may be due in one second, but what a hold has put off is not made up for.
+        dueNanos = now - Math.min(now - dueNanos, Duration.ofSeconds(1).toNanos());
+        while (now - dueNanos >= 0 && !isHeld.getAsBoolean()) {
             checkNext();
         }
     }
 
+    /** A small replica, such as a catalog's, is cheap to read often. The round grows with the square of the size, so no replica reads over 5 MB a second. */
+    static Duration round(long bytes) {
+        double seconds = SHORTEST_ROUND.toSeconds() * Math.pow(Math.max(1, (double) bytes / SMALL_BYTES), 2);
+        return Duration.ofSeconds(Math.min((long) seconds, LONGEST_ROUND.toSeconds()));
+    }
+
     void checkNext() {
         List<String> files = files();
-        dueNanos = System.nanoTime() + Math.min(LONGEST_REST.toNanos(), ROUND.toNanos() / (files.size() + 1));
+        long bytes = database.use(rocks -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
+        dueNanos += Math.min(LONGEST_REST.toNanos(), round(bytes).toNanos() / (files.size() + 1));
         if (files.isEmpty()) {
             return;
         }

@@ -408,6 +408,13 @@ class DamagedFilesTest {
         assertFailed(DiskFailure.Kind.DAMAGED);
     }
 
+    @Test
+    void aRoundIsShortForASmallReplicaAndTwoWeeksForALargeOne() {
+        assertThat(Scrubber.round(100 << 20)).hasSeconds(30);
+        assertThat(Scrubber.round(1L << 30)).hasMinutes(32);
+        assertThat(Scrubber.round(500L << 30)).hasDays(14);
+    }
+
     /** The next files of that kind are links to a device that is always full. */
     @ParameterizedTest
     @ValueSource(strings = {"log", "sst"})
