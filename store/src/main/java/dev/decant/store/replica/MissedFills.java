@@ -161,14 +161,20 @@ final class MissedFills {
                 settled.put(from.id(), digest);
                 return Async.done();
             }
-            return Async.sleep(core.loop(), wait).thenRun(() -> beginCopy(from, lacking, isUrgent.getAsBoolean()));
+            return Async.sleep(core.loop(), wait)
+                    .thenRun(() -> beginCopy(
+                            from,
+                            lacking.stream()
+                                    .filter(it -> !isBeingFilled(it.shard()))
+                                    .toList(),
+                            isUrgent.getAsBoolean()));
         });
     }
 
     /** A paced copy may wait for a hold to end, so nothing waits for it, and an urgent one may pass it. */
     private void beginCopy(Holder from, List<ShardRecord> lacking, boolean urgent) {
         List<ShardRecord> due = lacking.stream()
-                .filter(it -> lacks(it) && !isBeingFilled(it.shard()))
+                .filter(this::lacks)
                 .filter(it ->
                         !copying.contains(new Copy(it.shard(), true)) && copying.add(new Copy(it.shard(), urgent)))
                 .toList();

@@ -293,6 +293,17 @@ class FollowingTest {
     }
 
     @Test
+    void aClientGetsAShardCopiedAtOnceThoughAPartOfItsFillHasJustArrived() {
+        Shard shard = TestGroup.shard(2);
+        group.loop.await(group.node(1).run().load(List.of(new Piece(shard, List.of())), Optional.empty()));
+        group.loop.await(group.node(0).run().markFilled(shard, "t", Lineage.NONE));
+        ReplicaCalls.Read read = new ReplicaCalls.Read(shard, List.of(Key.of("k")), false);
+        assertThatThrownBy(() -> group.node(1).ask(ReplicaCalls.READ, read)).hasMessageContaining("not here");
+        group.loop.pass(ofMillis(20));
+        assertThat(group.node(1).ask(ReplicaCalls.READ, read).rows()).isEmpty();
+    }
+
+    @Test
     void aRestartWaitsForAMissedShardThoughTheFirstCallsAreLost() {
         group.node(2).kill();
         Shard shard = TestGroup.shard(2);

@@ -1,0 +1,33 @@
+package dev.decant.protocol.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.decant.protocol.sites.SiteFact.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SiteFactsTest {
+    /** Each site was told to retire another before it had heard of the other orders. */
+    private static final SiteFacts IN_A_CIRCLE = new SiteFacts(
+            "east",
+            List.of("east", "north", "west"),
+            List.of(
+                    new SiteFact("east", Stage.AGREED, List.of("west")),
+                    new SiteFact("north", Stage.AGREED, List.of("east")),
+                    new SiteFact("west", Stage.AGREED, List.of("north"))));
+
+    @Test
+    void retirementsInACircleEndUnasked() {
+        assertThat(IN_A_CIRCLE.retired()).isEmpty();
+        assumeTrue(IN_A_CIRCLE.next().isPresent(), "expected to fail: each waits for a site that has given it up");
+    }
+
+    @Test
+    void anOperatorEndsThemByRetiringTheAwaitedSiteToo() {
+        assertThat(IN_A_CIRCLE.awaited()).containsExactly("north");
+        SiteFacts agreed = IN_A_CIRCLE.with(List.of(IN_A_CIRCLE.agreeTo(List.of("north"))));
+        SiteFacts fenced = agreed.with(List.of(agreed.next().orElseThrow()));
+        assertThat(fenced.retired()).containsExactly("north", "west");
+    }
+}
