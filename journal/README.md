@@ -621,4 +621,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1760](1760-the-first-moves-were-three-times-slower.md) The first measurements beside 8daf97dd, and why moves were three times slower.
 - [1640](1640-eight-thousand-creations.md) Eight thousand creations brought the catalog down.
 - [1740](1740-the-promises-checked-from-outside.md) The promises, checked from outside: every run, what was found, and the review of the tests' successors.
-- [1641](1641-the-scenarios-runs.md) The scenarios' runs on the own store, and a node that was ready too soon.
+- [1641](1641-the-scenarios-runs.md) The scenarios' runs on the own store, with their failures.
