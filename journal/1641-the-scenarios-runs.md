@@ -25,7 +25,8 @@ Each passed at its first run, with the lease and load of a large machine.
 | c25f38d7 | `stale-servers`, `lag`, `stranded`, `stranded-lost`, `planted`, `woken-mover`, `rolling-restart`, `dead-destination`, `full-destination`, `flapping`, `clocks`, `retire` |
 | 0afe1b48 | `ghost-promotion`, `kill-each-step`, `lost-logs`, `site-crash`, `paused-node`, `empty-disk`, `old-disk`, `full-disk`, `bad-disks`, `two-bad-disks`, `cut`, `backlog`, `rush`, `site-reboot` |
 
-The short `overload` passed in a run of all tests.
+The short `overload` passed in a run of all tests. In another such run **the short `paused-node` failed**: 30 of 52 retired copies were still sealed, and not purged, about 6 s after a dead node was ready again. The shards that the check named were on that node.
+Movers look for such copies every 10 s, and a repair only begins their purges, while the check looks once. On Cassandra it asked only a quorum.
 
 ## The long forms
 
@@ -70,7 +71,7 @@ It restarts every process three times, with TLS, and 99.9% of the requests must 
 1. **Fixed: a restarted node said that it was ready while it lacked shards.** Its neighbour then went down in turn, and 29 requests failed in a step that allows 19. At its start the node asked each neighbour once, with a timeout of 1 s, and gave up in silence. That is the likely cause, though no log shows it.
    It now tries three times, for 5 s each. `FollowingTest` fails without that.
 2. **Open: a fill that is under way as a node returns.** It ends on the two neighbours alone, after the node has said that it is ready. If one of them then stops, that shard answers 503 until the node has copied it: 39 requests in the last run, over half a minute.
-   Either the step `created` should wait for every replica that answers, or a planned stop for its neighbours' copies. Neither is built.
+   Either the step `created` should wait for every replica that answers, or a planned stop for its neighbours' copies. Neither is built. Since c490c910 a client's request starts that copy sooner, which no run of this scenario has tried.
 3. **Open: TLS on few cores.** With the quick compiler alone, 71 of a node's 129 samples were in AES-GCM, and in the second run no move ended within 120 s, before any fault. So a local cluster with TLS now gets the full compiler.
    **No run shows that this helped.** The last two shared their cores with all other tests, and had a p99 of 18 and 38 s before any fault, against 6 s in the first run. Most of their failures were clients' connections and handshakes.
 
