@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
 final class FinalChecks {
 
     static final Duration MOVES_FINISH = Duration.ofMinutes(2);
+
+    /** A purge does not wait for a node that is away, which is purged once it is back. */
+    private static final Duration STRAGGLERS_ARE_PURGED = Duration.ofSeconds(60);
 
     private final ScenarioRun run;
     private final Load load;
@@ -64,10 +68,19 @@ final class FinalChecks {
         primaries.forEach(retired::remove);
         UnpurgedRows found = UnpurgedRows.find(run.faultCluster(), run.sites(), retired);
         run.expect(found.storages().containsAll(primaries), "a primary has no rows in storage");
+        int allowed = 1 + retired.size() / 10;
+        List<String> onAQuorum = found.retiredOnAQuorum();
+        run.expect(onAQuorum.size() <= allowed, "too many retired copies still have rows on a quorum: " + onAQuorum);
+        long began = System.nanoTime();
+        while (found.retiredWithRows().size() > allowed
+                && System.nanoTime() - began < STRAGGLERS_ARE_PURGED.toNanos()) {
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+            found = UnpurgedRows.find(run.faultCluster(), run.sites(), retired);
+        }
         List<String> left = found.retiredWithRows();
         List<UnpurgedRows.Shard> some = found.shards().stream().limit(4).toList();
         run.note("%d of %d retired copies still have rows %s".formatted(left.size(), retired.size(), some));
-        run.expect(left.size() <= 1 + retired.size() / 10, "too many retired copies still have rows: " + left);
+        run.expect(left.size() <= allowed, "too many retired copies still have rows: " + left);
     }
 
     private Stream<Moves> tables() {

@@ -10,13 +10,16 @@ import java.util.Set;
  *
  * @param storages the ids of all storages with a row in some site
  * @param shards each shard of a retired storage that still has rows
+ * @param holders the nodes that have any shard
  */
-record UnpurgedRows(Set<String> storages, List<Shard> shards) {
+record UnpurgedRows(Set<String> storages, List<Shard> shards, Set<Holder> holders) {
 
-    record Shard(String site, String storage, String what) {}
+    record Shard(String site, String storage, String state, String node) {}
+
+    record Holder(String site, String node) {}
 
     static UnpurgedRows find(FaultCluster faultCluster, List<String> sites, Set<String> retired) {
-        UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>());
+        UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>(), new HashSet<>());
         for (String site : sites) {
 
             try (DirectStore store = new DirectStore(faultCluster.cluster(), site)) {
@@ -29,13 +32,31 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards) {
     private void lookIn(DirectStore store, String site, Set<String> retired) {
         for (DirectStore.Unpurged held : store.unpurgedShards()) {
             String id = held.shard().storage();
+            holders.add(new Holder(site, String.valueOf(held.node())));
             if (held.showsRows()) {
                 storages.add(id);
             }
             if (retired.contains(id)) {
-                shards.add(new Shard(site, id, held.state() + " on " + held.node()));
+                shards.add(new Shard(site, id, String.valueOf(held.state()), String.valueOf(held.node())));
             }
         }
+    }
+
+    /** Leaves out those that only one node has, in sites where two others make a quorum without it. */
+    List<String> retiredOnAQuorum() {
+        return shards.stream()
+                .filter(it -> !isOutvoted(it))
+                .map(Shard::storage)
+                .distinct()
+                .toList();
+    }
+
+    private boolean isOutvoted(Shard shard) {
+        return holders.stream().filter(it -> it.site.equals(shard.site)).count() >= 3
+                && shards.stream()
+                        .noneMatch(it -> it.site.equals(shard.site)
+                                && it.storage.equals(shard.storage)
+                                && !it.node.equals(shard.node));
     }
 
     List<String> retiredWithRows() {

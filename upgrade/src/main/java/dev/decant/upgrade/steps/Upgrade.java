@@ -236,16 +236,23 @@ public final class Upgrade implements AutoCloseable {
             return;
         }
         List<CopyReport> reports = fresh.await(() -> CopyReport.all(metadata));
-        Waiting.whileAny(
-                left.stream()
-                        .map(it -> it.siteAmong(sites))
-                        .distinct()
-                        .filter(site ->
-                                reports.stream().noneMatch(it -> it.site().equals(site)))
-                        .sorted()
-                        .toList(),
-                "Operators' commands work again. Start the movers on this release in");
-        throw new Waiting("Copying the tables: %,d of %,d storages done, %,.1f MB by the movers that run%s"
+        List<OldStorages.Entry> unattended = left.stream()
+                .filter(entry -> reports.stream().noneMatch(it -> it.site().equals(entry.siteAmong(sites))))
+                .toList();
+        List<String> silent = unattended.stream()
+                .map(it -> it.siteAmong(sites))
+                .distinct()
+                .sorted()
+                .toList();
+        if (reports.isEmpty()) {
+            Waiting.whileAny(silent, "Operators' commands work again. Start the movers on this release in");
+        }
+        // A site that is cut off looks like one without movers, and must not hide what the others do.
+        String ofSilent = silent.isEmpty()
+                ? ""
+                : ". Also waiting for table %s. Start the movers on this release in, or reconnect: %s"
+                        .formatted(unattended.get(0).table(), String.join(", ", silent));
+        throw new Waiting("Copying the tables: %,d of %,d storages done, %,.1f MB by the movers that run%s%s"
                 .formatted(
                         all.size() - left.size(),
                         all.size(),
@@ -254,7 +261,8 @@ public final class Upgrade implements AutoCloseable {
                                 .filter(it -> !it.obstacle().isEmpty())
                                 .map(it -> ". In " + it.site() + ", waiting for " + it.obstacle())
                                 .findFirst()
-                                .orElse("")));
+                                .orElse(""),
+                        ofSilent));
     }
 
     /** Also tells the old rings of a site that has been retired during the upgrade. */
