@@ -10,13 +10,13 @@ import java.util.Set;
  *
  * @param storages the ids of all storages with a row in some site
  * @param shards each shard of a retired storage that still has rows
- * @param holders the nodes that have any shard
+ * @param holders the replicas that have any shard
  */
 record UnpurgedRows(Set<String> storages, List<Shard> shards, Set<Holder> holders) {
 
-    record Shard(String site, String storage, String state, String node) {}
+    record Shard(String site, long group, String storage, String state, String node) {}
 
-    record Holder(String site, String node) {}
+    record Holder(String site, long group, String node) {}
 
     static UnpurgedRows find(FaultCluster faultCluster, List<String> sites, Set<String> retired) {
         UnpurgedRows found = new UnpurgedRows(new HashSet<>(), new ArrayList<>(), new HashSet<>());
@@ -32,17 +32,18 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards, Set<Holder> holder
     private void lookIn(DirectStore store, String site, Set<String> retired) {
         for (DirectStore.Unpurged held : store.unpurgedShards()) {
             String id = held.shard().storage();
-            holders.add(new Holder(site, String.valueOf(held.node())));
+            holders.add(new Holder(site, held.shard().group(), String.valueOf(held.node())));
             if (held.showsRows()) {
                 storages.add(id);
             }
             if (retired.contains(id)) {
-                shards.add(new Shard(site, id, String.valueOf(held.state()), String.valueOf(held.node())));
+                shards.add(new Shard(
+                        site, held.shard().group(), id, String.valueOf(held.state()), String.valueOf(held.node())));
             }
         }
     }
 
-    /** Leaves out those that only one node has, in sites where two others make a quorum without it. */
+    /** Leaves out those that only one node has, where two other replicas of its group make a quorum without it. */
     List<String> retiredOnAQuorum() {
         return shards.stream()
                 .filter(it -> !isOutvoted(it))
@@ -52,7 +53,10 @@ record UnpurgedRows(Set<String> storages, List<Shard> shards, Set<Holder> holder
     }
 
     private boolean isOutvoted(Shard shard) {
-        return holders.stream().filter(it -> it.site.equals(shard.site)).count() >= 3
+        return holders.stream()
+                                .filter(it -> it.site.equals(shard.site) && it.group == shard.group)
+                                .count()
+                        >= 3
                 && shards.stream()
                         .noneMatch(it -> it.site.equals(shard.site)
                                 && it.storage.equals(shard.storage)
