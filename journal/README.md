@@ -622,3 +622,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1640](1640-eight-thousand-creations.md) Eight thousand creations brought the catalog down.
 - [1740](1740-the-promises-checked-from-outside.md) The promises, checked from outside: every run, what was found, and the review of the tests' successors.
 - [1641](1641-the-scenarios-runs.md) The scenarios' runs on the own store, with their failures.
+- [1761](1761-the-first-whole-runs.md) The first whole runs of 0.3.0: three races, and three seeds.
