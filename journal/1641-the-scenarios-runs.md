@@ -1,6 +1,6 @@
 # The scenarios' runs on the own store
 
-No run had a wrong answer or lost a write. **The long `new-credentials` has not passed.**
+No run had a wrong answer or lost a write. **The long `new-credentials` failed four times, and passed only on later code.**
 
 A long form asks for 8 cores of its own, and none had them: the clusters got 2 to 6 each, on a machine whose other work kept it full. The rate of requests follows the cores that the scenario sees, so it was 100 or 160 a second.
 The code changed between the runs, and most were not repeated on the last commit. A commit with a star was run before a rebase, on a slightly earlier base. Limits, timings, workloads and the seed are those of 8daf97dd.
@@ -75,7 +75,8 @@ It restarts every process three times, with TLS, and 99.9% of the requests must 
 3. **Open: TLS on few cores.** With the quick compiler alone, 71 of a node's 129 samples were in AES-GCM, and in the second run no move ended within 120 s, before any fault. So a local cluster with TLS now gets the full compiler.
    **No run shows that this helped.** The last two shared their cores with all other tests, and had a p99 of 18 and 38 s before any fault, against 6 s in the first run. Most of their failures were clients' connections and handshakes.
 
-It needs a run on 8 quiet cores, with each compiler.
+On c2d0f3d1, with all 32 cores shared with the other tests, it passed: 699 moves and 281,433 requests. In its third step 14 requests for documents of mixed sizes got 503, and the p99 was 9 s before any fault.
+That run had both newer code and more cores, so it does not show which helped. It still needs a run on 8 quiet cores, with each compiler.
 
 ## Streams under overload
 
