@@ -1,8 +1,11 @@
 package dev.decant.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One step of {@link DecantClient#batch}. */
@@ -13,11 +16,28 @@ public record Op(
         @Nullable String key,
         @Nullable String version,
         @JsonProperty("doc") @JsonRawValue @Nullable String json,
-        @Nullable String reservation) {
+        @Nullable String reservation,
+        @Nullable String ifMatch,
+        @Nullable String ifNoneMatch,
+        @Nullable String ttl,
+        @Nullable String atLeast,
+        @Nullable String cell) {
     public Op {
         if (json != null) {
             Json.requireOneValue(json);
         }
+    }
+
+    /** One without options. */
+    public Op(
+            String op,
+            String table,
+            @Nullable String tableId,
+            @Nullable String key,
+            @Nullable String version,
+            @Nullable String json,
+            @Nullable String reservation) {
+        this(op, table, tableId, key, version, json, reservation, null, null, null, null, null);
     }
 
     public static Op get(String table, String key) {
@@ -39,7 +59,51 @@ public record Op(
 
     /** The same op, for the table with this {@link Table#id} and no later one of its name. */
     public Op onlyIn(String id) {
-        return new Op(op, table, id, key, version, json, reservation);
+        return new Op(op, table, id, key, version, json, reservation, ifMatch, ifNoneMatch, ttl, atLeast, cell);
+    }
+
+    /** The same put, delete or patch, only if the document has this version, or any for {@code *}. Otherwise it gets 412. */
+    public Op ifMatch(String expected) {
+        return new Op(
+                op,
+                table,
+                tableId,
+                key,
+                version,
+                json,
+                reservation,
+                requireNonNull(expected),
+                ifNoneMatch,
+                ttl,
+                atLeast,
+                cell);
+    }
+
+    /** The same put, only if there is no document. Otherwise it gets 412. */
+    public Op ifAbsent() {
+        return new Op(op, table, tableId, key, version, json, reservation, ifMatch, "*", ttl, atLeast, cell);
+    }
+
+    /** The same put, of a document that is deleted after so long. */
+    public Op ttl(Duration life) {
+        return new Op(
+                op,
+                table,
+                tableId,
+                key,
+                version,
+                json,
+                reservation,
+                ifMatch,
+                ifNoneMatch,
+                Request.spell(life),
+                atLeast,
+                cell);
+    }
+
+    /** The same get, answered only once the site has that write, or one that overrules it. */
+    public Op atLeast(String written) {
+        return new Op(op, table, tableId, key, version, json, reservation, ifMatch, ifNoneMatch, ttl, written, cell);
     }
 
     Op toReserve() {
@@ -47,7 +111,7 @@ public record Op(
     }
 
     Op reserved(String text) {
-        return new Op(op, table, tableId, key, version, json, text);
+        return new Op(op, table, tableId, key, version, json, text, ifMatch, ifNoneMatch, ttl, atLeast, cell);
     }
 
     boolean isGet() {

@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /**
- * What has become of a row since its <em>root</em>, the last plain write. No call makes such a row yet. Its layout and its
- * merge are fixed already, so that nodes which hold data need no new format for conditions, patches and expiry.
+ * What has become of a row since its <em>root</em>, the last plain write. Conditional writes, patches and
+ * deadlines make such rows.
  *
  * <p>Sites go by their permanent numbers.
  *
@@ -23,6 +23,12 @@ import java.util.function.BinaryOperator;
  */
 public record Amendments(
         Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, SortedMap<String, Field> fields) {
+    public static final Version NO_TURN = new Version(0, 0);
+
+    private static final int DEADLINE_AT = 2 * Long.BYTES;
+    private static final int SITE_AND_NUMBER_BYTES = Integer.BYTES + Long.BYTES;
+    private static final int SEEN_AT = DEADLINE_AT + SITE_AND_NUMBER_BYTES;
+
     private static final Comparator<Amendments> BY_BASE = Comparator.comparing(Amendments::turn)
             .thenComparing(Amendments::base, Arrays::compareUnsigned)
             .thenComparingLong(it -> it.deadline.count)
@@ -41,7 +47,46 @@ public record Amendments(
     }
 
     static Amendments none(byte[] plainCell) {
-        return new Amendments(new Version(0, 0), plainCell, Deadline.NONE, new TreeMap<>(), new TreeMap<>());
+        return unpatched(NO_TURN, plainCell, Deadline.NONE);
+    }
+
+    public static Amendments unpatched(Version turn, byte[] plainCell, Deadline deadline) {
+        return new Amendments(turn, plainCell, deadline, new TreeMap<>(), new TreeMap<>());
+    }
+
+    /** The base's text with the patches. */
+    byte[] render(byte[] baseText) {
+        SortedMap<String, byte[]> changes = new TreeMap<>();
+        fields.forEach((name, field) -> changes.put(name, field.value));
+        return changes.isEmpty() ? baseText : new JsonMembers(baseText).with(changes);
+    }
+
+    /** Reads only that part of the bytes, which may be damaged. */
+    static Deadline deadlineIn(ByteBuffer bytes) {
+        return bytes.limit() < SEEN_AT
+                ? Deadline.NONE
+                : new Deadline(bytes.getInt(DEADLINE_AT), bytes.getLong(DEADLINE_AT + Integer.BYTES));
+    }
+
+    /** Likewise. */
+    static int baseLengthIn(ByteBuffer bytes) {
+        if (bytes.limit() < SEEN_AT + Integer.BYTES) {
+            return 0;
+        }
+        long at = SEEN_AT + Integer.BYTES + SITE_AND_NUMBER_BYTES * Integer.toUnsignedLong(bytes.getInt(SEEN_AT));
+        return bytes.limit() < at + Integer.BYTES ? 0 : bytes.getInt((int) at);
+    }
+
+    static DocumentVersion versionIn(Version root, ByteBuffer in) {
+        return new DocumentVersion(root, new Version(in.getLong(), in.getLong()), seen(in.position(SEEN_AT)));
+    }
+
+    private static SortedMap<Integer, Long> seen(ByteBuffer in) {
+        SortedMap<Integer, Long> all = new TreeMap<>();
+        for (int left = in.getInt(); left > 0; left--) {
+            all.put(in.getInt(), in.getLong());
+        }
+        return all;
     }
 
     /** Patches die with their base. Those of one base are all kept, and of one name the later. */
@@ -75,10 +120,7 @@ public record Amendments(
     static Amendments of(ByteBuffer in) {
         Version turn = new Version(in.getLong(), in.getLong());
         Deadline deadline = new Deadline(in.getInt(), in.getLong());
-        SortedMap<Integer, Long> seen = new TreeMap<>();
-        for (int left = in.getInt(); left > 0; left--) {
-            seen.put(in.getInt(), in.getLong());
-        }
+        SortedMap<Integer, Long> seen = seen(in);
         byte[] base = bytes(in);
         SortedMap<String, Field> fields = new TreeMap<>();
         for (int left = in.getInt(); left > 0; left--) {

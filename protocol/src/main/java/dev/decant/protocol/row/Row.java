@@ -154,7 +154,43 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
     }
 
     public Amendments amendments() {
-        return is(AMENDED) ? Amendments.of(document()) : Amendments.none(cell);
+        return is(AMENDED) ? Amendments.of(body()) : Amendments.none(cell);
+    }
+
+    /** What clients see. {@link #version} is only its root. */
+    public DocumentVersion shownVersion() {
+        return is(AMENDED) ? Amendments.versionIn(version(), body()) : DocumentVersion.of(version());
+    }
+
+    public boolean isAmended() {
+        return is(AMENDED);
+    }
+
+    /** False for a row that is only a claim. */
+    public boolean isWritten() {
+        return micros != UNWRITTEN.micros();
+    }
+
+    public Amendments.Deadline deadline() {
+        return is(AMENDED) ? Amendments.deadlineIn(body()) : Amendments.Deadline.NONE;
+    }
+
+    /** The same write, to expire then. */
+    public Row until(Amendments.Deadline deadline) {
+        if (deadline.equals(deadline())) {
+            return this;
+        }
+        Amendments old = amendments();
+        return amended(key, version(), new Amendments(old.turn(), old.base(), deadline, old.seen(), old.fields()));
+    }
+
+    /** The text of the last put, without the patches since. Empty after a delete. */
+    public byte[] baseText() {
+        return textOf(amendments().base());
+    }
+
+    private static byte[] textOf(byte[] plainCell) {
+        return Arrays.copyOfRange(plainCell, bodyAt(plainCell), plainCell.length);
     }
 
     public byte[] lineValue() {
@@ -167,7 +203,11 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
 
     /** What replicas compare in place of the row. */
     public RowHead head() {
-        return new RowHead(key, version(), claim, fingerprint(), is(DELETION));
+        return new RowHead(key, version(), claim, fingerprint(), isMarker());
+    }
+
+    private boolean isMarker() {
+        return is(DELETION) || (is(AMENDED) && Amendments.baseLengthIn(body()) == HEADER_BYTES);
     }
 
     /**
@@ -211,15 +251,30 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
 
     /** Fails on a kind of cell that this release does not know. Such a row is copied as it is, but never shown. */
     public boolean isDeletion() {
-        if (cell[KIND_AT] != DELETION && cell[KIND_AT] != DOCUMENT && cell[KIND_AT] != SALTED_DOCUMENT) {
+        if (cell[KIND_AT] != DELETION
+                && cell[KIND_AT] != DOCUMENT
+                && cell[KIND_AT] != SALTED_DOCUMENT
+                && !is(AMENDED)) {
             throw new UnknownCellKind(key, cell[KIND_AT]);
         }
-        return cell[KIND_AT] == DELETION;
+        return isMarker();
     }
 
-    /** The document's bytes, not copied. */
+    /** The document's bytes. Those of a plain write are not copied. */
     public ByteBuffer document() {
-        int start = HEADER_BYTES + (cell[KIND_AT] == SALTED_DOCUMENT ? Long.BYTES : 0);
+        if (!is(AMENDED)) {
+            return body();
+        }
+        Amendments amendments = amendments();
+        return ByteBuffer.wrap(amendments.render(textOf(amendments.base())));
+    }
+
+    private static int bodyAt(byte[] cell) {
+        return HEADER_BYTES + (cell[KIND_AT] == SALTED_DOCUMENT ? Long.BYTES : 0);
+    }
+
+    private ByteBuffer body() {
+        int start = bodyAt(cell);
         return ByteBuffer.wrap(cell, start, cell.length - start).slice();
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
@@ -191,7 +192,7 @@ final class BatchOpExecutor {
     }
 
     private static Result stored(Version version) {
-        return new Result(200, json -> json.addVersion(version));
+        return new Result(200, json -> json.addVersion(DocumentVersion.of(version)));
     }
 
     private static Result failed(Problem problem) {

@@ -3,8 +3,8 @@ package dev.decant.server.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.Version;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,19 +25,19 @@ final class DocumentJsonWriter {
         return this;
     }
 
-    DocumentJsonWriter addVersion(Version version) {
+    DocumentJsonWriter addVersion(DocumentVersion version) {
         return add("\"version\":\"").add(version.toString()).add("\"");
     }
 
     DocumentJsonWriter addVersionAndDocument(Row row) {
-        addVersion(row.version()).add(",\"doc\":");
+        addVersion(row.shownVersion()).add(",\"doc\":");
         bytes.writeBytes(row.document());
         return this;
     }
 
     /** The document as one string, in which even the spaces around it survive any JSON parser. */
     DocumentJsonWriter addVersionAndText(Row row) {
-        return addVersion(row.version())
+        return addVersion(row.shownVersion())
                 .add(",\"doc\":")
                 .addText(UTF_8.decode(row.document()).toString());
     }

@@ -1,6 +1,7 @@
 package dev.decant.server.api;
 
 import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
@@ -54,7 +55,7 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
     }
 
     private static Reply found(ApiCall call, Row row) {
-        String tag = "\"" + row.version() + "\"";
+        String tag = "\"" + row.shownVersion() + "\"";
         if (call.header("If-None-Match").filter(known -> lists(known, tag)).isPresent()) {
             return Reply.notModified().with(HttpHeaderNames.ETAG, tag);
         }
@@ -96,7 +97,10 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
     }
 
     private static Reply written(Version version) {
-        return Reply.ok(
-                new DocumentJsonWriter().add("{").addVersion(version).add("}").take());
+        return Reply.ok(new DocumentJsonWriter()
+                .add("{")
+                .addVersion(DocumentVersion.of(version))
+                .add("}")
+                .take());
     }
 }

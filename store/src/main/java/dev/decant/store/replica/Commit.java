@@ -256,6 +256,12 @@ final class Commit {
         } else {
             batch.put(Column.ROWS, key, Layout.value(now));
         }
+        if (old != null) {
+            Layout.deadlineKey(place.shard(), old.row()).ifPresent(it -> batch.delete(Column.ROWS, it));
+        }
+        if (now != null) {
+            Layout.deadlineKey(place.shard(), now.row()).ifPresent(it -> batch.put(Column.ROWS, it, new byte[0]));
+        }
         byte[] oldCell = old != null && old.isApart() ? old.row().cell() : null;
         byte[] cell = now != null && now.isApart() ? now.row().cell() : null;
         if (cell != null && !Arrays.equals(cell, oldCell)) {

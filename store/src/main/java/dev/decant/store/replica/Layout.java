@@ -3,11 +3,13 @@ package dev.decant.store.replica;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Version;
+import dev.decant.store.format.Expiring;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.Tag;
@@ -27,6 +29,7 @@ import java.util.Optional;
  * ROWS   storage 0 hash key           flags micros [claim] cell
  *                                     flags micros [claim] tag fingerprint length    if the cell lies apart
  *        storage 1 hash key           a cell that lies apart
+ *        storage 2 first site count hash key    nothing: the index of deadlines, by the first hash of the shard
  * LOG    0 log position               the LogChunk that ends there
  *        1 shard log position         nothing: the index by shard
  * STATE  0                            Terms
@@ -55,6 +58,7 @@ final class Layout {
 
     private static final byte ROW = 0;
     private static final byte CELL = 1;
+    private static final byte DEADLINE = 2;
     private static final byte CHUNK = 0;
     private static final byte INDEX = 1;
 
@@ -106,7 +110,36 @@ final class Layout {
         Key from = Key.first(shard.range().from());
         Key to = Key.first(shard.range().to());
         return List.of(
-                new Span(rowKey(shard, from), rowKey(shard, to)), new Span(cellKey(shard, from), cellKey(shard, to)));
+                new Span(rowKey(shard, from), rowKey(shard, to)),
+                new Span(cellKey(shard, from), cellKey(shard, to)),
+                new Span(key(shard, DEADLINE, from), key(shard, DEADLINE, to)));
+    }
+
+    /** The row's entry in the index of deadlines, if it has one. Whatever stores a row stores this with it. */
+    static Optional<byte[]> deadlineKey(Shard shard, Row row) {
+        Amendments.Deadline deadline = row.deadline();
+        return deadline.equals(Amendments.Deadline.NONE)
+                ? Optional.empty()
+                : Optional.of(deadlineKey(shard, new Expiring(deadline.site(), deadline.count(), row.key())));
+    }
+
+    static byte[] deadlineKey(Shard shard, Expiring entry) {
+        byte[] text = entry.key().bytes();
+        return ByteBuffer.allocate(KEY_AT + Integer.BYTES + 2 * Long.BYTES + text.length)
+                .put(key(shard, DEADLINE, Key.first(shard.range().from())))
+                .putInt(entry.site())
+                .putLong(entry.count())
+                .putLong(entry.key().hash())
+                .put(text)
+                .array();
+    }
+
+    static Expiring expiring(byte[] deadlineKey) {
+        ByteBuffer in = ByteBuffer.wrap(deadlineKey).position(KEY_AT);
+        return new Expiring(
+                in.getInt(),
+                in.getLong(),
+                new Key(in.getLong(), UTF_8.decode(in).toString()));
     }
 
     private static byte[] key(Shard shard, byte kind, Key key) {

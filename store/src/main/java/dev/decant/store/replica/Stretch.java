@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Row;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -50,10 +52,12 @@ record Stretch(List<Line> lines) {
         return parts;
     }
 
-    /** A storage's cells lie after all of its rows, so only storages that have none here can share a file. */
+    /** A storage's cells and deadlines lie after all of its rows, so only storages that have none here can share a file. */
     private BitSet startsOfStoragesBesideCells() {
         Set<String> withCells = new HashSet<>();
-        lines.stream().filter(Line::isApart).forEach(it -> withCells.add(it.shard.storage()));
+        lines.stream()
+                .filter(it -> it.isApart || !it.row.deadline().equals(Amendments.Deadline.NONE))
+                .forEach(it -> withCells.add(it.shard.storage()));
         BitSet starts = new BitSet();
         for (int i = 1; i < lines.size() && !withCells.isEmpty(); i++) {
             String before = lines.get(i - 1).shard.storage();
@@ -83,18 +87,21 @@ record Stretch(List<Line> lines) {
         return pieces;
     }
 
-    /** It blocks. The cells that lie apart get a second file: one with both would span all other pieces of their shard. */
+    /** It blocks. Deadlines, and cells that lie apart, get files of their own: one with all would span all other pieces of their shard. */
     List<Disk.StagedFile> stage(GuardedDisk disk) {
         List<Disk.Entry> rows = new ArrayList<>(lines.size());
         List<Disk.Entry> cells = new ArrayList<>();
+        List<Disk.Entry> deadlines = new ArrayList<>();
         for (Line line : lines) {
             rows.add(new Disk.Entry(
                     line.key, Layout.value(new StoredRow(line.row, StoredRow.Logged.NEVER, line.isApart))));
             if (line.isApart) {
                 cells.add(new Disk.Entry(Layout.cellKey(line.shard, line.row.key()), line.row.cell()));
             }
+            Layout.deadlineKey(line.shard, line.row).ifPresent(it -> deadlines.add(new Disk.Entry(it, new byte[0])));
         }
-        return Stream.of(rows, cells)
+        deadlines.sort(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned));
+        return Stream.of(rows, cells, deadlines)
                 .filter(it -> !it.isEmpty())
                 .map(disk::stage)
                 .toList();
