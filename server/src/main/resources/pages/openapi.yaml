@@ -644,6 +644,7 @@ paths:
               properties:
                 ring: {type: string}
                 profile: {enum: [hot, cold]}
+                sites: {type: array, minItems: 1, uniqueItems: true, items: {type: string}, description: "Its tables are stored only there, and the other sites use the replicas of the first. Every site, if left out."}
       responses:
         "202":
           description: Every server can use it.
@@ -1151,6 +1152,7 @@ components:
       properties:
         name: {type: string}
         ring: {type: string}
+        sites: {type: [array, "null"], items: {type: string}, description: Null if every site stores its tables.}
         state: {enum: [ready, closed]}
         tables: {type: integer}
         bytes: {type: integer, description: "Of its tables, estimated."}

@@ -1,6 +1,7 @@
 package dev.decant.client;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The places where tables can live. */
 public final class Placements {
@@ -12,9 +13,17 @@ public final class Placements {
      * @param state {@code ready}, or {@code closed} to new tables
      * @param bytes the logical size of its tables
      * @param usedBytes on this site's disks, or null if unknown; {@code freeBytes} likewise
+     * @param sites the only ones that store its tables, or null if all do
      */
     public record Placement(
-            String name, String ring, String state, long tables, long bytes, Long usedBytes, Long freeBytes) {}
+            String name,
+            String ring,
+            String state,
+            long tables,
+            long bytes,
+            Long usedBytes,
+            Long freeBytes,
+            @Nullable List<String> sites) {}
 
     Placements(Transport transport) {
         this.transport = transport;
@@ -33,6 +42,12 @@ public final class Placements {
     public Call<Placement> add(String name, String ring, String profile) {
         record Spec(String ring, String profile) {}
         return transport.call(Request.put("placements", name).body(new Spec(ring, profile)), Placement.class);
+    }
+
+    /** The same, for tables that are stored only in these sites. The other sites use the replicas of the first. */
+    public Call<Placement> add(String name, String ring, String profile, List<String> sites) {
+        record Spec(String ring, String profile, List<String> sites) {}
+        return transport.call(Request.put("placements", name).body(new Spec(ring, profile, sites)), Placement.class);
     }
 
     /** Refused until the placement is drained and purged. */

@@ -63,6 +63,8 @@ public enum Safeguard {
     CARRY_CHECKS_FILLS,
     /** A carry's receipt counts only while the keeper covers its own mark in it. {@code Carrier} */
     RECEIPT_CHECKED,
+    /** A site's carry goes to the keeper's replicas that it uses itself, wherever the source's are. {@code Copies} */
+    CARRY_TO_OWN_HOST,
     /** Each replica is carried from as it is purged. {@code Carrier} */
     REPLICA_HANDS_OVER,
     /** A source that has lost what a fill took from it gets that back from the mirror. {@code Copies} */
@@ -131,6 +133,8 @@ public enum Safeguard {
     EACH_SITE_SWITCHES,
     /** No site switches before every site knows of the promotion. {@code StepExecutor} */
     SETTLE_BEFORE_SWITCH,
+    /** A site stops using another's replicas before any of its processes turns to a third's. {@code Hosts} */
+    ONE_HOST_AT_A_TIME,
     /** A site counts until the store exchanges nothing with it. {@code SiteFacts} */
     FENCE_BEFORE_RETIRING,
     /** In any of the sites that remain. {@code SiteFacts} */

@@ -5,6 +5,7 @@ import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Placements.Placement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Parameters;
 
                 Examples:
                   decant placement add archive --ring cold --profile cold
+                  decant placement add europe --ring hot --sites eu-west
                   decant plan drain archive | decant apply - --wait
                   decant placement remove archive""")
 public final class PlacementVerbs {
@@ -37,11 +39,23 @@ public final class PlacementVerbs {
                             defaultValue = "hot",
                             description = "Tuned for speed (default) or for size.")
                     String profile,
+            @Option(
+                            names = "--sites",
+                            paramLabel = "SITE",
+                            split = ",",
+                            description =
+                                    "Store its tables only in these (default: every site). The others use the first.")
+                    @Nullable
+                    List<String> sites,
             @Mixin ChangeSession change) {
         var placements = change.client().placements();
 
-        if (change.proceedsTo("add the " + profile + " placement " + name + " on ring " + ring)) {
-            change.show(placements.add(name, ring, profile).execute(), added -> summary(List.of(added)));
+        if (change.proceedsTo("add the " + profile + " placement " + name + " on ring " + ring
+                + (sites == null ? "" : " in " + String.join(", ", sites)))) {
+            change.show(
+                    (sites == null ? placements.add(name, ring, profile) : placements.add(name, ring, profile, sites))
+                            .execute(),
+                    added -> summary(List.of(added)));
         }
     }
 
@@ -64,8 +78,8 @@ public final class PlacementVerbs {
     }
 
     private static Columns summary(List<Placement> placements) {
-        var columns =
-                Columns.headed("PLACEMENT", "RING", "STATE", "TABLES", "DATA", "USED, THIS SITE", "FREE, THIS SITE");
+        var columns = Columns.headed(
+                "PLACEMENT", "RING", "STATE", "TABLES", "DATA", "USED, THIS SITE", "FREE, THIS SITE", "SITES");
         for (Placement p : placements) {
             columns.row(
                     p.name(),
@@ -74,7 +88,8 @@ public final class PlacementVerbs {
                     p.tables(),
                     Units.bytes(p.bytes()),
                     Units.bytes(p.usedBytes()),
-                    Units.bytes(p.freeBytes()));
+                    Units.bytes(p.freeBytes()),
+                    p.sites() == null ? "all" : String.join(",", p.sites()));
         }
         return columns;
     }

@@ -11,8 +11,9 @@ import java.util.List;
  * @param cold whether it trades the speed of reads for disk space
  * @param closed it takes no new storages. It is never forgotten, as an order that raced its closing may still name it
  * @param groups those that new storages are spread over
+ * @param sites the only ones that store its tables, or none if all do. The others use the first that is not retired
  */
-public record Placement(String name, boolean cold, boolean closed, List<Long> groups) {
+public record Placement(String name, boolean cold, boolean closed, List<Long> groups, List<String> sites) {
     /** Of a short name. */
     public static final String NAME = "(?!catalog)[a-z][a-z0-9-]{0,39}";
 
@@ -28,6 +29,18 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
         this(name, cold, closed, List.of());
     }
 
+    public Placement(String name, boolean cold, boolean closed, List<Long> groups) {
+        this(name, cold, closed, groups, List.of());
+    }
+
+    public boolean isIn(String site) {
+        return sites.isEmpty() || sites.contains(site);
+    }
+
+    public Placement onlyIn(List<String> some) {
+        return new Placement(name, cold, closed, groups, some);
+    }
+
     public String shortName() {
         return PlacementName.shorten(name);
     }
@@ -41,22 +54,29 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
     }
 
     public Placement close() {
-        return new Placement(name, cold, true, groups);
+        return new Placement(name, cold, true, groups, sites);
     }
 
     public Placement withGroups(List<Long> made) {
-        return new Placement(name, cold, closed, made);
+        return new Placement(name, cold, closed, made, sites);
     }
 
     public byte[] toBytes() {
         RecordCodec.Out out = RecordCodec.out().flag(cold).flag(closed);
-        return (groups.isEmpty() ? out : out.list(groups, RecordCodec.Out::number)).seal();
+        if (!groups.isEmpty() || !sites.isEmpty()) {
+            out.list(groups, RecordCodec.Out::number);
+        }
+        return (sites.isEmpty() ? out : out.list(sites, RecordCodec.Out::text)).seal();
     }
 
     public static Placement of(String name, byte[] bytes) {
         return RecordCodec.read(
                 bytes,
                 in -> new Placement(
-                        name, in.flag(), in.flag(), in.hasMore() ? in.list(RecordCodec.In::number) : List.of()));
+                        name,
+                        in.flag(),
+                        in.flag(),
+                        in.hasMore() ? in.list(RecordCodec.In::number) : List.of(),
+                        in.hasMore() ? in.list(RecordCodec.In::text) : List.of()));
     }
 }

@@ -65,6 +65,12 @@ public final class PlacementRegistry {
         return List.copyOf(known.values());
     }
 
+    /** As far as this process has heard. No promise rests on it: a storage's groups say where it lies. */
+    public boolean isIn(String placement, String site) {
+        Placement found = known.get(placement);
+        return found == null || found.isIn(site);
+    }
+
     /** The names of those that take new storages. */
     public List<String> open() {
         return opened().map(Placement::name).toList();
@@ -120,19 +126,23 @@ public final class PlacementRegistry {
         return "placement must be one of: " + opened().map(Placement::shortName).collect(joining(", "));
     }
 
-    /** Refuses a short name that is in use on another ring, and another profile for groups that have been made. */
+    /** Refuses a short name that is in use on another ring, and another profile or other sites for groups that have been made. */
     public CompletableFuture<Void> requireCompatible(Placement wanted) {
         return settle().thenRun(() -> known.values().stream()
                 .filter(it -> it.name().equals(wanted.name())
-                        ? it.cold() != wanted.cold()
+                        ? it.cold() != wanted.cold() || !it.sites().equals(wanted.sites())
                         : it.shortName().equals(wanted.shortName()) && !it.closed())
                 .findFirst()
                 .ifPresent(it -> {
                     throw new RequestRefused(
                             RequestRefused.Kind.CONFLICT,
                             "placement-exists",
-                            "placement %s is, or was, a %s one on ring %s: choose another name"
-                                    .formatted(it.shortName(), it.cold() ? "cold" : "hot", it.ring()));
+                            "placement %s is, or was, a %s one on ring %s in %s: choose another name"
+                                    .formatted(
+                                            it.shortName(),
+                                            it.cold() ? "cold" : "hot",
+                                            it.ring(),
+                                            it.sites().isEmpty() ? "every site" : String.join(", ", it.sites())));
                 }));
     }
 

@@ -123,14 +123,23 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                         1, bytesPerSecond / Math.min(SHARDS_AT_ONCE, from.runs().size()));
         return forEachShard(
                         from,
-                        shard -> replicas.atReader(
-                                        shard,
-                                        shard.hashCode(),
-                                        TransferCalls.CARRY,
+                        shard -> carry(
                                         new Carry(shard, keepersOf(shard, keeper), true, priority, rateOfEach),
+                                        keeper,
                                         wanted)
                                 .thenAccept(carried -> total[0] = total[0].then(carried)))
                 .thenApply(carried -> total[0]);
+    }
+
+    /** The reader may be in another site, which uses other replicas of the keeper than this one does. */
+    private CompletableFuture<Outcome> carry(Carry carry, Storage keeper, BooleanSupplier wanted) {
+        return replicas.hostOf(keeper, replicas.site())
+                .thenCompose(host -> replicas.atReader(
+                        carry.from(),
+                        carry.from().hashCode(),
+                        TransferCalls.CARRY,
+                        Safeguard.CARRY_TO_OWN_HOST.holds() ? carry.into(host) : carry,
+                        wanted));
     }
 
     /**
@@ -148,12 +157,10 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                 keepersOf(shard, source),
                                 from -> stillHas(from, taken.within(from.range().within(shard.range())))))
                         .thenCompose(has -> has.contains(false) && Safeguard.CARRY_BACK.holds()
-                                ? replicas.atReader(
-                                                shard,
-                                                shard.hashCode(),
-                                                TransferCalls.CARRY,
+                                ? carry(
                                                 new Carry(
                                                         shard, keepersOf(shard, source), true, WorkPriority.REPAIR, 0),
+                                                source,
                                                 wanted)
                                         .thenAccept(carried -> {})
                                 : Async.done()));
@@ -194,14 +201,19 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                         storage,
                         shard -> replicas.answering(site, shard)
                                 .thenCompose(answers -> Async.map(
-                                        answers, it -> carryLate(it.from(), shard, table, keeper.orElseThrow())))));
+                                        answers,
+                                        it -> carryLate(it.from(), shard, table, keeper.orElseThrow(), site)))));
     }
 
     /** Gives the keeper's quorum all that one replica has of a copy which no client reads. */
     CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper) {
+        return carryLate(holder, shard, table, keeper, holder.site());
+    }
+
+    private CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, String site) {
         Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0);
-        return replicas.errands()
-                .run(holder, TransferCalls.CARRY, carry, () -> true)
+        return replicas.hostOf(keeper, site)
+                .thenCompose(host -> replicas.errands().run(holder, TransferCalls.CARRY, carry.into(host), () -> true))
                 .thenAccept(carried -> {
                     if (carried.rows() > 0) {
                         replicas.store()
@@ -219,17 +231,22 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
      */
     CompletableFuture<Void> purge(Owner owner, Storage storage, Optional<Storage> keeper, BooleanSupplier wanted) {
         return owners.record(storage, owner)
-                .thenCompose(recorded -> forEachShard(
-                        storage,
-                        shard -> replicas.answering(replicas.site(), shard)
-                                .thenCompose(
-                                        answers -> Async.map(answers, it -> purge(it.from(), shard, keeper, wanted)))));
+                .thenCompose(recorded -> replicas.isHere(storage))
+                .thenCompose(isHere -> !isHere
+                        ? Async.done()
+                        : forEachShard(
+                                storage,
+                                shard -> replicas.answering(replicas.site(), shard)
+                                        .thenCompose(answers ->
+                                                Async.map(answers, it -> purge(it.from(), shard, keeper, wanted)))));
     }
 
     CompletableFuture<Outcome> purge(Holder holder, Shard shard, Optional<Storage> keeper, BooleanSupplier wanted) {
         List<Shard> keepers = keeper.map(it -> keepersOf(shard, it)).orElse(List.of());
-        return replicas.errands()
-                .run(holder, TransferCalls.PURGE, new Carry(shard, keepers, false, WorkPriority.COMPACTION, 0), wanted);
+        Carry carry = new Carry(shard, keepers, false, WorkPriority.COMPACTION, 0);
+        return keeper.map(it -> replicas.hostOf(it, holder.site()).thenApply(carry::into))
+                .orElse(CompletableFuture.completedFuture(carry))
+                .thenCompose(order -> replicas.errands().run(holder, TransferCalls.PURGE, order, wanted));
     }
 
     private static List<Shard> keepersOf(Shard shard, Storage keeper) {

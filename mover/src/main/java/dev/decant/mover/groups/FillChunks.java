@@ -68,7 +68,8 @@ public final class FillChunks {
         CompletableFuture<Optional<Baseline>> baseline =
                 loads ? baselineOf(pass, from) : CompletableFuture.completedFuture(Optional.empty());
         return replicas.group(to.group())
-                .thenApply(group -> new Receivers(to, group.candidatesIn(replicas.site()), group.quorum(), 0))
+                .thenCompose(group -> replicas.usedBy(replicas.site(), group)
+                        .thenApply(holders -> new Receivers(to, holders, group.quorum(), 0)))
                 .thenCombine(
                         baseline, (receivers, stable) -> new Send(from, receivers, range, reach, stable, true, pace))
                 .thenCompose(send -> replicas.atReader(from, turn, TransferCalls.SEND, send, () -> true))

@@ -33,6 +33,9 @@ import java.util.stream.Stream;
  * PROMOTED   carry, just before the switch
  * PURGED     each replica seals, carries and deletes
  * </pre>
+ *
+ * <p>A site that has no replicas of a storage takes the same steps on those of its host. To either, the other's writes are like
+ * those that a stream brings. Only the fill and the purge are left to the host.
  */
 public final class GroupSteps implements StepWork {
     /** Clients may write faster than a paced carry goes. From MIRRORING on they write to the target themselves. */
@@ -149,10 +152,17 @@ public final class GroupSteps implements StepWork {
             // Should an earlier order's promotion surface, the later steps carry from its target.
             return open(task).thenApply(opened -> CopyTotals.NONE);
         }
-        return (task.order().rank().made(target)
+        return isFilledHere(task, target)
+                .thenCompose(fills -> fills
                         ? copies.fill(task, source.get(), target)
                         : CompletableFuture.completedFuture(CopyTotals.NONE))
                 .thenCompose(tally -> carry(task, incarnation, moves).thenApply(carried -> tally));
+    }
+
+    private CompletableFuture<Boolean> isFilledHere(MoveTask task, Storage target) {
+        return task.order().rank().made(target)
+                ? copies.replicas().isHere(target)
+                : CompletableFuture.completedFuture(false);
     }
 
     private CompletableFuture<Void> open(MoveTask task) {
@@ -164,10 +174,12 @@ public final class GroupSteps implements StepWork {
         Optional<Storage> source = incarnation.lastSwitchIn(settings.site());
         return task.order()
                 .target()
-                .filter(target -> task.order().rank().made(target)
-                        && source.filter(it -> !it.equals(target)).isPresent()
+                .filter(target -> source.filter(it -> !it.equals(target)).isPresent()
                         && settings.sites().size() > 1)
-                .map(mirror -> copies.carryBackWhatIsLost(mirror, source.orElseThrow(), task::isWanted))
+                .map(mirror -> isFilledHere(task, mirror)
+                        .thenCompose(filled -> filled
+                                ? copies.carryBackWhatIsLost(mirror, source.orElseThrow(), task::isWanted)
+                                : Async.done()))
                 .orElseGet(Async::done);
     }
 
@@ -197,12 +209,21 @@ public final class GroupSteps implements StepWork {
                         ? settings.sites()
                         : List.<String>of(),
                 site -> {
-                    CompletableFuture<Void> onSources = passBarrier(sources(incarnation), site);
+                    CompletableFuture<Void> onSources = withTargetIfGone(sources(incarnation), target)
+                            .thenCompose(storages -> passBarrier(storages, site));
                     CompletableFuture<Void> onTarget = mayUseTarget ? passBarrier(target, site) : onSources;
                     return onSources
                             .exceptionallyCompose(failure -> onTarget)
                             .acceptEither(onTarget.exceptionallyCompose(failure -> onSources), passed -> {});
                 });
+    }
+
+    /** What a source had whose sites are all retired is left only in the sites' targets. */
+    private CompletableFuture<List<Storage>> withTargetIfGone(List<Storage> sources, List<Storage> target) {
+        return Async.map(sources, copies.replicas()::isGone)
+                .thenApply(gone -> gone.contains(true)
+                        ? Stream.concat(sources.stream(), target.stream()).toList()
+                        : sources);
     }
 
     private CompletableFuture<Void> passBarrier(List<Storage> storages, String site) {
@@ -230,11 +251,27 @@ public final class GroupSteps implements StepWork {
         int[] roundsLeft = {sources.isEmpty() ? 0 : MOST_ROUNDS};
         return Async.repeatWhile(
                         () -> roundsLeft[0]-- > 0,
-                        () -> Async.map(sources, source -> isLongRound(task, source, pacer))
+                        () -> Async.map(
+                                        sources,
+                                        source -> mayDoWithout(task, source)
+                                                .thenCompose(skips -> skips
+                                                        ? CompletableFuture.completedFuture(false)
+                                                        : isLongRound(task, source, pacer)))
                                 .thenAccept(wereLong -> roundsLeft[0] = wereLong.contains(true) ? roundsLeft[0] : 0))
                 .exceptionallyCompose(
                         failure -> lost.restore(task.table(), incarnation, target.orElseThrow(), task::isWanted)
                                 .thenCompose(restored -> CompletableFuture.failedFuture(failure)));
+    }
+
+    /**
+     * A table can go back from a storage whose sites are all retired. It cannot go on to a new one before every site has carried,
+     * since their fills may have brought different rows, which no log would make equal.
+     */
+    private CompletableFuture<Boolean> mayDoWithout(MoveTask task, Storage source) {
+        return task.step().isAtLeast(Step.COPIED)
+                        || !task.order().rank().made(task.order().target().orElseThrow())
+                ? copies.replicas().isGone(source)
+                : CompletableFuture.completedFuture(false);
     }
 
     private CompletableFuture<Boolean> isLongRound(MoveTask task, Storage source, Pacer pacer) {

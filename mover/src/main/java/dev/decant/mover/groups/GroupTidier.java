@@ -109,7 +109,7 @@ public final class GroupTidier {
                         GROUPS_AT_ONCE,
                         id -> copies.replicas()
                                 .group(id)
-                                .thenCompose(group -> tidy(group, open))
+                                .thenCompose(group -> group.isIn(settings.site()) ? tidy(group, open) : Async.done())
                                 .handle((tidied, failure) -> failure != null && failures.add(failure))))
                 .thenCompose(
                         all -> failures.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failures.get(0)));

@@ -101,7 +101,12 @@ public final class LostShards {
     }
 
     private CompletableFuture<?> audit(String table, TableIncarnation incarnation, Set<Long> groups) {
-        List<Storage> doubted = live(incarnation).stream()
+        // A guest may still read a copy that this site has switched from.
+        Stream<Storage> ofGuests = settings.sites().stream()
+                .flatMap(site -> Copies.live(incarnation, site).stream()
+                        .filter(it -> !settings.placements().isIn(it.placement(), site)));
+        List<Storage> doubted = Stream.concat(live(incarnation).stream(), ofGuests)
+                .distinct()
                 .filter(it -> it.runs().stream().anyMatch(run -> groups.contains(run.group())))
                 .toList();
         return Async.map(doubted, storage -> restore(table, incarnation, storage, audits::isStarted))

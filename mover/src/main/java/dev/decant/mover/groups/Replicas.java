@@ -1,6 +1,7 @@
 package dev.decant.mover.groups;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.Answer;
@@ -65,16 +66,42 @@ public final class Replicas {
         return store.directory().group(id);
     }
 
+    /** The replicas of the group that a site uses, which are another site's if it has none. */
+    CompletableFuture<List<Holder>> usedBy(String site, Group group) {
+        return store.directory().hostOf(group, site).thenApply(group::candidatesIn);
+    }
+
+    /** The site whose replicas of the storage that one uses. All groups of a storage are in the same sites. */
+    CompletableFuture<String> hostOf(Storage storage, String site) {
+        return anyGroupOf(storage).thenCompose(group -> store.directory().hostOf(group, site));
+    }
+
+    /** Whether this site has replicas of the storage. */
+    CompletableFuture<Boolean> isHere(Storage storage) {
+        return anyGroupOf(storage).thenApply(group -> group.isIn(site()));
+    }
+
+    /** Whether all sites that had replicas of the storage are retired. */
+    CompletableFuture<Boolean> isGone(Storage storage) {
+        return anyGroupOf(storage)
+                .thenCompose(group -> store.directory().findHost(group, site()))
+                .thenApply(Optional::isEmpty);
+    }
+
+    private CompletableFuture<Group> anyGroupOf(Storage storage) {
+        return group(Shard.of(storage, 0).group());
+    }
+
     /**
-     * Has one of this site's replicas that serve the shard do the errand.
+     * Has one of the replicas that serve the shard to this site do the errand.
      *
      * @param turn different turns prefer different replicas
      */
     <Q extends Record> CompletableFuture<Outcome> atReader(
             Shard shard, int turn, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
         return group(shard.group())
-                .thenCompose(group -> {
-                    List<Holder> holders = group.candidatesIn(site());
+                .thenCompose(group -> usedBy(site(), group))
+                .thenCompose(holders -> {
                     askSilent(holders, shard);
                     Collections.rotate(holders, turn);
                     long now = store.loop().nanos();
@@ -106,22 +133,27 @@ public final class Replicas {
                                 : firstThatServes(holders.subList(1, holders.size()), shard));
     }
 
-    /** The marks of all of a site's replicas that answer, voting or not. It fails if none does. */
+    /** The marks of all the replicas that a site uses and that answer, voting or not. It fails if none does. */
     CompletableFuture<List<Answer<Mark>>> answering(String site, Shard shard) {
         forgetOld(store.loop().nanos());
-        return group(shard.group()).thenCompose(group -> {
-            List<Holder> all = group.candidatesIn(site);
-            askSilent(all, shard);
-            List<Holder> likely = all.stream().filter(it -> !isSilent(it)).toList();
-            return Async.map(likely.size() < group.quorum() ? all : likely, holder -> markOf(holder, shard))
-                    .thenApply(answers -> {
-                        if (answers.stream().allMatch(Optional::isEmpty)) {
-                            throw new Unavailable("an answer from any of the nodes "
-                                    + all.stream().map(it -> it.node().name()).collect(Collectors.joining(", ")));
-                        }
-                        return answers.stream().flatMap(Optional::stream).toList();
-                    });
-        });
+        return group(shard.group())
+                .thenCompose(group -> usedBy(site, group).thenCompose(all -> {
+                    askSilent(all, shard);
+                    List<Holder> likely =
+                            all.stream().filter(it -> !isSilent(it)).toList();
+                    return Async.map(likely.size() < group.quorum() ? all : likely, holder -> markOf(holder, shard))
+                            .thenApply(answers -> {
+                                if (answers.stream().allMatch(Optional::isEmpty)) {
+                                    throw new Unavailable("an answer from any of the nodes "
+                                            + all.stream()
+                                                    .map(it -> it.node().name())
+                                                    .collect(Collectors.joining(", ")));
+                                }
+                                return answers.stream()
+                                        .flatMap(Optional::stream)
+                                        .toList();
+                            });
+                }));
     }
 
     private CompletableFuture<Optional<Answer<Mark>>> markOf(Holder holder, Shard shard) {

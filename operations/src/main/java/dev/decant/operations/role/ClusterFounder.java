@@ -43,9 +43,11 @@ public record ClusterFounder(StoreClient store) {
     /** The placement with its groups, for {@link PlacementRegistry#add}. One that has been there before keeps its own. */
     public CompletableFuture<Placement> withGroups(Placement placement) {
         return MetadataReads.line(this::settle, placement.name())
-                .thenCompose(row -> row.map(it -> CompletableFuture.completedFuture(
-                                Placement.of(it.key(), it.value()).groups()))
-                        .orElseGet(() -> new Founder(store).makeGroups(placement.name(), placement.cold())))
+                .thenCompose(row -> row.map(it -> Placement.of(it.key(), it.value()))
+                        .filter(it -> it.sites().equals(placement.sites()))
+                        .map(it -> CompletableFuture.completedFuture(it.groups()))
+                        .orElseGet(() ->
+                                new Founder(store).makeGroups(placement.name(), placement.cold(), placement.sites())))
                 .thenApply(placement::withGroups);
     }
 

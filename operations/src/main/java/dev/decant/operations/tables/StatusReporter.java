@@ -92,7 +92,8 @@ final class StatusReporter {
                 driven && !purged
                         ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
-                MoveProgress.of(move, passes, settings.sites()),
+                MoveProgress.of(
+                        move, passes, settings.sitesOf(move.order().target().orElseThrow())),
                 move.confirmations(),
                 settings.sites());
     }

@@ -173,10 +173,17 @@ public final class TableCommandQueue {
     /** The full name of an open placement. */
     String resolve(String placement) {
         PlacementRegistry placements = settings.placements();
-        return placements
+        String name = placements
                 .resolve(placement)
                 .orElseThrow(() ->
                         new RequestRefused(RequestRefused.Kind.INVALID, "unknown-placement", placements.choices()));
+        if (settings.sites().stream().noneMatch(site -> placements.isIn(name, site))) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID,
+                    "invalid-placement",
+                    "all sites of placement " + placement + " are retired");
+        }
+        return name;
     }
 
     static void checkShards(int shards) {

@@ -4,6 +4,7 @@ import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.MetadataReads;
@@ -19,6 +20,8 @@ public final class SiteRegistry {
     static final MetadataPartition FACTS = MetadataPartition.everywhere("sites");
     /** Empty, until another site writes there that this one is retired. */
     static final MetadataPartition NOTICE = MetadataPartition.ofSite("retired");
+
+    private static final int PAGE_LINES = 1000;
 
     private final Ports ports;
     private final ProtocolLimits limits;
@@ -37,6 +40,16 @@ public final class SiteRegistry {
 
         this.remaining = List.copyOf(all);
         this.known = new SiteFacts(site, remaining, List.of());
+    }
+
+    /** The sites that this one has agreed to retire, for a process that keeps no registry. */
+    public static CompletableFuture<List<String>> leaving(MetadataStore metadata, String site) {
+        return MetadataReads.all(metadata::read, FACTS, PAGE_LINES)
+                .thenApply(rows -> new SiteFacts(
+                                site,
+                                List.of(site),
+                                rows.stream().map(SiteFact::of).toList())
+                        .leaving());
     }
 
     public PeriodicTask routine(Supplier<Duration> period) {

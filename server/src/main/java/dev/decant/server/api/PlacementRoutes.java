@@ -17,6 +17,7 @@ import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,22 +27,34 @@ import org.jspecify.annotations.Nullable;
 public record PlacementRoutes(PlanCommands plans, Function<Placement, CompletableFuture<Placement>> prepare)
         implements RouteGroup {
 
-    record Wanted(String ring, Profile profile) {
+    record Wanted(String ring, Profile profile, @Nullable List<String> sites) {
         Wanted {
             if (ring == null || !ring.matches("[\\w.-]{1,64}")) {
                 throw new IllegalArgumentException("give \"ring\": the name of a ring");
+            }
+            if (sites != null
+                    && (sites.isEmpty()
+                            || sites.stream()
+                                            .filter(Objects::nonNull)
+                                            .distinct()
+                                            .count()
+                                    < sites.size())) {
+                throw new IllegalArgumentException(
+                        "\"sites\" must name one or more sites, each once; leave it out for every site");
             }
             profile = requireNonNullElse(profile, Profile.HOT);
         }
 
         Placement named(String name) {
-            return new Placement(new PlacementName(name, ring).fullName(), profile == Profile.COLD, false);
+            return new Placement(new PlacementName(name, ring).fullName(), profile == Profile.COLD, false)
+                    .onlyIn(requireNonNullElse(sites, List.of()));
         }
     }
 
     record Shown(
             String name,
             String ring,
+            @Nullable List<String> sites,
             String state,
             int tables,
             long bytes,
@@ -52,6 +65,7 @@ public record PlacementRoutes(PlanCommands plans, Function<Placement, Completabl
             return new Shown(
                     placement.shortName(),
                     placement.ring(),
+                    placement.sites().isEmpty() ? null : placement.sites(),
                     placement.closed() ? "closed" : "ready",
                     survey.tablesIn(placement.name()).size(),
                     survey.bytesIn(placement.name()),

@@ -36,7 +36,7 @@ public record StatusRoutes(
             List<Disk> disks,
             List<RingHealth> rings) {}
 
-    /** Its disks are summed over all sites, and null unless each has told of its own. */
+    /** Its disks are summed over its sites, and null unless each has told of its own. */
     record Placement(
             String name,
             @Nullable Long usedBytes,
@@ -107,8 +107,12 @@ public record StatusRoutes(
     private Status summarize(List<Site> sites, Map<String, RepairWatermark> agreed) {
         List<Placement> all = reports.placements().stream()
                 .sorted()
-                .map(PlacementName::shorten)
-                .map(name -> placement(name, sites, agreementOf(name, agreed)))
+                .map(name -> placement(
+                        PlacementName.shorten(name),
+                        sites.stream()
+                                .filter(it -> settings.placements().isIn(name, it.name()))
+                                .toList(),
+                        agreementOf(PlacementName.shorten(name), agreed)))
                 .toList();
         return new Status(settings.name(), settings.site(), sites, all, traffic(sites));
     }

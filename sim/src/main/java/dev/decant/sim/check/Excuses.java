@@ -18,6 +18,7 @@ import java.util.TreeMap;
 /**
  * What is no longer owed once two of a site's three replicas have lost their disks. The site still owes its readers what one
  * of its disks has, and what a quorum of another site has logged. If it lost only a mirror or a retained copy, it owes all.
+ * A site that uses the replicas of another owes what that one does, and nothing once that one is retired.
  */
 final class Excuses implements Trios.Listener {
     private record Reader(String table, int incarnation, int site) {}
@@ -33,6 +34,7 @@ final class Excuses implements Trios.Listener {
         this.world = world;
 
         world.nodes().trios().listen(this);
+        world.nodes().guests().onHostLost(this::hostIsLost);
         world.backend().onWrite(this::sent);
         world.backend().onStored(this::stored);
     }
@@ -47,16 +49,29 @@ final class Excuses implements Trios.Listener {
         if (world.backend().isAbandoned(trio.site())) {
             checker.tables().forEach(table -> checker.history(table).release(trio.site()));
         }
+        countExcess(trio);
+        world.nodes().guests().usersOf(trio).forEach(site -> excuse(site, trio));
+    }
+
+    private void hostIsLost(Trio guest) {
+        countExcess(guest);
+        excuse(guest.site(), guest);
+    }
+
+    private void countExcess(Trio trio) {
         for (Storage storage : world.backend().storages()) {
             if (storage.runs().stream().anyMatch(run -> run.group() == trio.group())) {
                 excesses.merge(checker.ownerOf(storage).table(), 1L, Long::sum);
             }
         }
+    }
+
+    private void excuse(int site, Trio trio) {
         promoted.forEach((table, targets) -> targets.forEach((rank, storage) -> {
-            OrderRank last = switched.get(new Reader(table, rank.incarnation(), trio.site()));
+            OrderRank last = switched.get(new Reader(table, rank.incarnation(), site));
             boolean isReliedOn = last == null || !last.isAbove(rank);
             if (isReliedOn && storage.runs().stream().anyMatch(run -> run.group() == trio.group())) {
-                checker.history(table).excuse(trio.site(), rank.incarnation(), key -> owed(trio, storage, key));
+                checker.history(table).excuse(site, rank.incarnation(), key -> owed(trio, storage, key));
             }
         }));
     }
@@ -67,7 +82,9 @@ final class Excuses implements Trios.Listener {
         if (shard.group() != trio.group()) {
             return VersionFloors.EVERYTHING;
         }
-        return world.backend().isFenced(trio.site()) || trio.members().size() > trio.seats()
+        return world.backend().isFenced(trio.site())
+                        || trio.members().isEmpty()
+                        || trio.members().size() > trio.seats()
                 ? VersionFloors.NOTHING
                 : world.nodes().trios().owed(trio, shard, key).orElse(VersionFloors.NOTHING);
     }

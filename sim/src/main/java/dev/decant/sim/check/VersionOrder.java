@@ -12,6 +12,7 @@ import dev.decant.sim.World;
 import dev.decant.sim.machine.Trace;
 import dev.decant.sim.store.Backend;
 import dev.decant.sim.store.Call;
+import dev.decant.store.format.Shard;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -62,7 +63,7 @@ final class VersionOrder {
             if (earlier.row.version().compareTo(version) > 0
                     && settledAt(earlier) <= began
                     && earlier.excesses == checker.excessesOf(table)
-                    && haveClocksSufficed(site, beganAt.getOrDefault(earlier.document(), 0L))) {
+                    && haveClocksSufficed(site, table, beganAt.getOrDefault(earlier.document(), 0L))) {
                 throw new Violation(
                         "versions",
                         "in %s, a write to %s/%s got %s, though it began %s after another was sent with %s",
@@ -82,9 +83,16 @@ final class VersionOrder {
     }
 
     /** With one replica in a site, its clock is the time. */
-    private boolean haveClocksSufficed(int site, long since) {
+    private boolean haveClocksSufficed(int site, String table, long since) {
+        List<Integer> asked = world.backend().storages().stream()
+                .filter(it -> checker.ownerOf(it).table().equals(table))
+                .map(it -> world.nodes()
+                        .guests()
+                        .usedBy(Shard.of(it, 0).group(), site)
+                        .site())
+                .toList();
         List<String> wrong = world.nodes().nodes().stream()
-                .filter(node -> node.site() == site
+                .filter(node -> asked.contains(node.site())
                         && node.hasClockErredSince(since)
                         && !node.self().ring().equals(Backend.CATALOG))
                 .map(node -> node.self().ring())

@@ -68,6 +68,7 @@ public final class SimulatedStore extends Backend {
     private final Shape shape;
     private final SimulatedNetwork network;
     private final Trios trios = new Trios(this);
+    private final Guests guests = new Guests(this);
     private final StoreOperator operator = new StoreOperator(this);
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Set<Storage> storages = new LinkedHashSet<>();
@@ -164,6 +165,10 @@ public final class SimulatedStore extends Backend {
         return List.copyOf(shape.rings().keySet());
     }
 
+    public Guests guests() {
+        return guests;
+    }
+
     public Trios trios() {
         return trios;
     }
@@ -221,13 +226,13 @@ public final class SimulatedStore extends Backend {
     @Override
     public Optional<Row> assured(int site, Storage storage, Key key) {
         Shard shard = Shard.of(storage, key.hash());
-        return trios.of(shard.group(), site).assured(shard, key);
+        return guests.usedBy(shard.group(), site).assured(shard, key);
     }
 
     @Override
     public boolean isReadable(int site, Storage storage, Key key) {
         Shard shard = Shard.of(storage, key.hash());
-        return trios.of(shard.group(), site).isReadable(shard);
+        return guests.usedBy(shard.group(), site).isReadable(shard);
     }
 
     @Override
@@ -265,6 +270,7 @@ public final class SimulatedStore extends Backend {
 
     /** A fence counts from when any disk has it. Says whether this one was news. */
     boolean fenceSeen(Charter.Fence fence) {
+        guests.note(fence);
         return fenced.addAll(fence.sites());
     }
 

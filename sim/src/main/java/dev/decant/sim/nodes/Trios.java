@@ -135,6 +135,7 @@ public final class Trios implements Drive.Watcher {
                         member.node(),
                         () -> "votes in " + WireCall.briefGroup(member.id().group()));
         of(member).joined(member);
+        store.guests().note(of(member));
         listeners.forEach(it -> it.hasNewQuorum(of(member)));
         return true;
     }

@@ -32,6 +32,22 @@ final class PlacementChanges {
         names.addAll(isActive ? ADDED : List.of());
     }
 
+    /** Before any fault, adds two placements that are in some sites only. Most moves then go to one of those. */
+    void addSomeAbroad() {
+        for (String ring : world.placements()) {
+            List<String> rest = new ArrayList<>(world.sites());
+            List<String> sites = new ArrayList<>();
+            for (int left = 1 + random.nextInt(rest.size() - 1); left > 0; left--) {
+                sites.add(rest.remove(random.nextInt(rest.size())));
+            }
+            Placement placement =
+                    new Placement(new PlacementName("far-" + ring, ring).fullName(), false, false).onlyIn(sites);
+            world.trace().note("", () -> "adds " + placement);
+            world.await(deployment.servers().get(0).ask(role -> deployment.addPlacement(role, placement)));
+            names.addAll(List.of(placement.shortName(), placement.shortName()));
+        }
+    }
+
     void start() {
         if (isActive) {
             operators.keepDoing(LONGEST_GAP.toNanos(), this::act);

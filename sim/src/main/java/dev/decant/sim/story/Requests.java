@@ -121,7 +121,14 @@ final class Requests {
                                 words.option("key"),
                                 BY));
             case "hold-site" -> ok(role.background().hold(StoryCommand.duration(words.word(1))));
-            case "add" -> ok(stage.deployment().addPlacement(role, new Placement(words.word(1), false, false)));
+            case "add" ->
+                ok(stage.deployment()
+                        .addPlacement(
+                                role,
+                                new Placement(words.word(1), false, false)
+                                        .onlyIn(words.option("in")
+                                                .map(it -> List.of(it.split(",")))
+                                                .orElse(List.of()))));
             case "retire" -> ok(role.sites().retire(List.of(words.word(1).split(","))));
             case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
             case "drop" -> ok(role.tables().delete(tableIn(words), retain, words.option("key"), BY));

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -25,6 +26,10 @@ import java.util.function.Supplier;
 public final class Directory implements GroupViews {
     private static final MetadataPartition NODES = MetadataPartition.everywhere("nodes");
     private static final MetadataPartition GROUPS = MetadataPartition.everywhere("groups");
+
+    /** The groups that are in some sites only. */
+    private static final MetadataPartition HOSTED = MetadataPartition.everywhere("hosted");
+
     private static final String FOUNDING = "-";
     private static final int PAGE_LINES = 1000;
     private static final int WRITES_AT_ONCE = 32;
@@ -32,13 +37,15 @@ public final class Directory implements GroupViews {
 
     private final ProtocolLoop loop;
     private final CharterSource charters;
+    private final Hosts hosts;
     private final Supplier<MetadataStore> metadata;
     private final Map<Long, Group> groups = new HashMap<>();
     private final Map<Long, CompletableFuture<Group>> loading = new HashMap<>();
     private final Map<Long, Long> lastDoubted = new HashMap<>();
 
     /** @param metadata asks this directory where the catalog's own groups are, which the charter tells */
-    Directory(ProtocolLoop loop, CharterSource charters, Supplier<MetadataStore> metadata) {
+    Directory(ProtocolLoop loop, CharterSource charters, Supplier<MetadataStore> metadata, Hosts hosts) {
+        this.hosts = hosts;
         this.loop = loop;
         this.charters = charters;
         this.metadata = metadata;
@@ -57,6 +64,16 @@ public final class Directory implements GroupViews {
             load.whenComplete((group, failure) -> loading.remove(id));
         }
         return load;
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findHost(Group group, String site) {
+        return hosts.find(group, site);
+    }
+
+    /** Whether any site may be using another's replicas. */
+    CompletableFuture<Boolean> hasGuests() {
+        return metadata.get().read(HOSTED, "", 1).thenApply(lines -> !lines.isEmpty());
     }
 
     @Override
@@ -163,7 +180,10 @@ public final class Directory implements GroupViews {
     }
 
     CompletableFuture<Void> offer(Group group) {
-        return index(groupsFor(group.placement()), group.id());
+        CompletableFuture<?> known = group.only().isEmpty()
+                ? Async.done()
+                : index(HOSTED, group.id()).thenCompose(listed -> metadata.get().settle(HOSTED, "", 1));
+        return known.thenCompose(everywhere -> index(groupsFor(group.placement()), group.id()));
     }
 
     private CompletableFuture<Void> index(MetadataPartition index, long group) {

@@ -75,9 +75,10 @@ public final class Founder {
     }
 
     /** Gives the ids of a new placement's groups, once all of their replicas vote. */
-    public CompletableFuture<List<Long>> makeGroups(String placement, boolean cold) {
+    public CompletableFuture<List<Long>> makeGroups(String placement, boolean cold, List<String> only) {
         String ring = PlacementName.parse(placement).ring();
         return store.sites()
+                .thenApply(all -> among(all, only))
                 .thenCompose(sites -> store.directory().nodes().thenCompose(nodes -> {
                     GroupPlanner planner = new GroupPlanner(nodes, ring, sites);
                     List<Group> groups = Stream.generate(() -> planner.plan(
@@ -85,6 +86,7 @@ public final class Founder {
                                     placement,
                                     cold,
                                     sites))
+                            .map(it -> new Group(it.id(), placement, cold, it.seats(), it.holders(), only))
                             .limit(planner.groupsWanted())
                             .toList();
                     List<Holder> holders =
@@ -113,6 +115,16 @@ public final class Founder {
                                     group -> untilDone(() -> store.directory().offer(group))))
                             .thenApply(offered -> groups.stream().map(Group::id).toList());
                 }));
+    }
+
+    private static List<String> among(List<String> all, List<String> only) {
+        if (!all.containsAll(only)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID,
+                    "invalid-site",
+                    "a placement's sites must be among " + String.join(", ", all));
+        }
+        return only.isEmpty() ? all : only;
     }
 
     /** A node that does not hear it only waits out a lease which nobody holds. */

@@ -1,5 +1,6 @@
 package dev.decant.store.catalog;
 
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.SiteFence;
@@ -24,7 +25,8 @@ record LeasedFence(StoreClient store, CatalogStore catalog) implements SiteFence
     @Override
     public CompletableFuture<Void> fence(Collection<String> sites) {
         Charter.Fence fence = new Charter.Fence(sites.stream().sorted().toList());
-        return catalog.writeFence(fence)
+        return outwaitGuests(fence)
+                .thenCompose(left -> catalog.writeFence(fence))
                 .thenCompose(written -> store.directory().nodes())
                 .thenCompose(nodes -> tell(
                         store.charters().learn(List.of(fence)),
@@ -34,9 +36,24 @@ record LeasedFence(StoreClient store, CatalogStore catalog) implements SiteFence
                                 .toList()));
     }
 
-    private CompletableFuture<Void> tell(Charter charter, Charter.Fence fence, List<NodeRef> nodes) {
+    /** Every site that remains has agreed by now. See {@link Hosts}. */
+    private CompletableFuture<Void> outwaitGuests(Charter.Fence fence) {
+        boolean isKnown = store.charters()
+                .known()
+                .filter(it -> it.fences().contains(fence))
+                .isPresent();
+        return isKnown || !Safeguard.ONE_HOST_AT_A_TIME.holds()
+                ? Async.done()
+                : store.directory().hasGuests().thenCompose(hasGuests -> hasGuests ? outwaitLeases() : Async.done());
+    }
+
+    private CompletableFuture<Void> outwaitLeases() {
         Duration lease = store.access().lease();
-        CompletableFuture<Void> leasesOver = Async.sleep(store.loop(), lease.plus(lease.dividedBy(5)));
+        return Async.sleep(store.loop(), lease.plus(lease.dividedBy(5)));
+    }
+
+    private CompletableFuture<Void> tell(Charter charter, Charter.Fence fence, List<NodeRef> nodes) {
+        CompletableFuture<Void> leasesOver = outwaitLeases();
         Set<String> told = new HashSet<>();
         return Async.map(
                         nodes,

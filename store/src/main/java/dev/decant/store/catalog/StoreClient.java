@@ -31,7 +31,8 @@ public final class StoreClient {
         this.access = access;
         this.limits = limits;
         this.charters = new CharterSource(network, access, limits.callTimeout());
-        this.directory = new Directory(loop, charters, this::metadata);
+        this.directory =
+                new Directory(loop, charters, this::metadata, new Hosts(loop, access, charters, this::catalog));
         this.quorums = new Quorums(loop, charters.peers(), directory, limits);
         this.rows = new QuorumRows(loop, quorums, limits);
         this.catalog = new CatalogStore(loop, quorums, rows, charters, limits);
@@ -70,6 +71,10 @@ public final class StoreClient {
     }
 
     public MetadataStore metadata() {
+        return catalog;
+    }
+
+    private CatalogStore catalog() {
         return catalog;
     }
 

@@ -16,13 +16,16 @@ import java.util.stream.Stream;
  * @param cold whether its replicas trade the speed of reads for disk space
  * @param seats its replicas in each site: three, or fewer in a trial cluster
  * @param holders all that have ever been named, in the order of their ids
+ * @param only the sites that hold it, for good, or none if every site does, also one that is added later. Any other site is a
+ *     <em>guest</em>, and uses the replicas of the first of these that is not retired, its <em>host</em>
  */
 public record Group(
         @Tag(1) long id,
         @Tag(2) String placement,
         @Tag(3) boolean cold,
         @Tag(4) int seats,
-        @Tag(5) List<Holder> holders) {
+        @Tag(5) List<Holder> holders,
+        @Tag(6) List<String> only) {
     public static final int FULL_SEATS = 3;
 
     /** The group of the catalog that all sites share. */
@@ -30,6 +33,10 @@ public record Group(
 
     /** The ids of other groups are drawn at random, from here on. */
     public static final long FIRST_DRAWN = 1 << 16;
+
+    public Group(long id, String placement, boolean cold, int seats, List<Holder> holders) {
+        this(id, placement, cold, seats, holders, List.of());
+    }
 
     /** The group of one site's own catalog, by the site's permanent number. */
     public static long catalogOfSite(int number) {
@@ -51,6 +58,11 @@ public record Group(
 
     public List<String> sites() {
         return holders.stream().map(Holder::site).distinct().toList();
+    }
+
+    /** Whether the site has replicas of its own, or is to get them. */
+    public boolean isIn(String site) {
+        return only.isEmpty() || only.contains(site);
     }
 
     public Optional<Holder> holder(ReplicaId replica) {
@@ -87,6 +99,6 @@ public record Group(
         Map<ReplicaId, Holder> all = new TreeMap<>();
         Stream.concat(holders.stream(), others.stream())
                 .forEach(it -> all.merge(it.id(), it, (one, other) -> one.admitted() ? one : other));
-        return new Group(id, placement, cold, seats, List.copyOf(all.values()));
+        return new Group(id, placement, cold, seats, List.copyOf(all.values()), only);
     }
 }

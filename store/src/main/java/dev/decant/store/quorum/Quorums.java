@@ -16,7 +16,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Asks one site's replicas of a group, until some of their answers make a quorum. Those answers are the result. */
+/** Asks the replicas of a group that one site uses, until some of their answers make a quorum. Those answers are the result. */
 public final class Quorums {
     private final Peers peers;
     private final GroupViews groups;
@@ -47,8 +47,8 @@ public final class Quorums {
     /** The same, for a caller that chooses its timeout, or fails the answers that will not do. */
     public <A> CompletableFuture<List<Answer<A>>> askAll(
             long group, String site, Function<Holder, CompletableFuture<Answer<A>>> ask) {
-        return groups.group(group).thenCompose(view -> {
-            Poll<A> poll = new Poll<>(view, site, view.candidatesIn(site), (holder, turn) -> ask.apply(holder));
+        return atHost(group, site, (view, host) -> {
+            Poll<A> poll = new Poll<>(view, host, view.candidatesIn(host), (holder, turn) -> ask.apply(holder));
             poll.askRest();
             return poll.quorum;
         });
@@ -62,11 +62,11 @@ public final class Quorums {
      */
     public <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> askFew(
             long group, long affinity, Call<Q, A> call, Q request, Q brief) {
-        return groups.group(group).thenCompose(view -> {
-            List<Holder> order = slow.fastestFirst(view.candidatesIn(peers.site()), affinity);
+        return atHost(group, peers.site(), (view, host) -> {
+            List<Holder> order = slow.fastestFirst(view.candidatesIn(host), affinity);
             Poll<A> poll = new Poll<>(
                     view,
-                    peers.site(),
+                    host,
                     order,
                     (holder, turn) -> peers.call(holder, call, turn == 1 ? brief : request, limits.callTimeout()));
             poll.askUpTo(view.quorum());
@@ -75,6 +75,14 @@ public final class Quorums {
             }
             return poll.quorum;
         });
+    }
+
+    private <T> CompletableFuture<T> atHost(
+            long group, String site, BiFunction<Group, String, CompletableFuture<T>> ask) {
+        return groups.group(group)
+                .thenCompose(view -> view.isIn(site)
+                        ? ask.apply(view, site)
+                        : groups.hostOf(view, site).thenCompose(host -> ask.apply(view, host)));
     }
 
     private final class Poll<A> {

@@ -54,7 +54,14 @@ public final class Barriers {
 
     public CompletableFuture<Void> pass(long group, String from, String to) {
         Barrier barrier = new Barrier(group, from, to);
-        return from.equals(to) ? Async.done() : barriers.join(barrier, barrier);
+        if (from.equals(to)) {
+            return Async.done();
+        }
+        // A group whose sites are all retired has nothing left to exchange.
+        return quorums.groups()
+                .group(group)
+                .thenCompose(view -> quorums.groups().findHost(view, to))
+                .thenCompose(host -> host.isEmpty() ? Async.done() : barriers.join(barrier, barrier));
     }
 
     /** How often one of the group's barriers has failed, though it had come closer since its last try. */

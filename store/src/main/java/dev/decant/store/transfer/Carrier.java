@@ -28,12 +28,14 @@ import java.util.function.BooleanSupplier;
 final class Carrier {
     private static final int KEEPERS_AT_ONCE = 4;
 
+    private record Keeper(Shard shard, String site) {}
+
     private final Workbench bench;
     private final LocalReplica run;
     private final PieceReceiver fills;
 
     /** By this replica's shard, and then by the keeper's. One that is lost costs only time. */
-    private final Map<Shard, Map<Shard, Receipt>> receipts = new HashMap<>();
+    private final Map<Shard, Map<Keeper, Receipt>> receipts = new HashMap<>();
 
     private final Map<Shard, CompletableFuture<Outcome>> purging = new HashMap<>();
 
@@ -45,7 +47,8 @@ final class Carrier {
 
     void keep(Receipt receipt) {
         if (run.shard(receipt.from()).state() != ShardState.PURGED) {
-            receipts.computeIfAbsent(receipt.from(), first -> new HashMap<>()).put(receipt.keeper(), receipt);
+            receipts.computeIfAbsent(receipt.from(), first -> new HashMap<>())
+                    .put(new Keeper(receipt.keeper(), receipt.site()), receipt);
         }
     }
 
@@ -77,7 +80,7 @@ final class Carrier {
                 .thenCompose(covered -> Async.forEach(
                         run.shard(carry.from()).state() == ShardState.PURGED ? List.<Shard>of() : carry.keepers(),
                         KEEPERS_AT_ONCE,
-                        keeper -> marksOf(keeper, receiptOf(carry.from(), keeper))
+                        keeper -> marksOf(keeper, receiptOf(carry, keeper))
                                 .thenCompose(quorum -> carryTo(keeper, quorum, carry, wanted))
                                 .thenAccept(carried -> total[0] = total[0].then(carried))))
                 .thenApply(carried -> {
@@ -89,30 +92,33 @@ final class Carrier {
                 });
     }
 
-    private Receipt receiptOf(Shard from, Shard keeper) {
-        return receipts.getOrDefault(from, Map.of())
-                .getOrDefault(keeper, new Receipt(from, keeper, Lineage.NONE, Lineage.NONE));
+    private Receipt receiptOf(Carry carry, Shard keeper) {
+        String site = bench.siteOf(carry);
+        return receipts.getOrDefault(carry.from(), Map.of())
+                .getOrDefault(
+                        new Keeper(keeper, site), new Receipt(carry.from(), keeper, Lineage.NONE, Lineage.NONE, site));
     }
 
     /** Replicas follow each other with a small delay, so a receipt that was just given is worth a moment's wait. */
     private CompletableFuture<List<Answer<Mark>>> marksOf(Shard keeper, Receipt receipt) {
         LogVector had = receipt.keeperHad().of(keeper.storage());
         return bench.marks()
-                .ofFilled(bench.site(), keeper)
+                .ofFilled(receipt.site(), keeper)
                 .thenCompose(quorum -> least(quorum).of(keeper.storage()).covers(had)
                         ? CompletableFuture.completedFuture(quorum)
                         : bench.marks()
                                 .covering(
+                                        receipt.site(),
                                         keeper,
                                         had,
                                         bench.limits().callTimeout().dividedBy(2))
-                                .exceptionallyCompose(failure -> bench.marks().ofFilled(bench.site(), keeper)));
+                                .exceptionallyCompose(failure -> bench.marks().ofFilled(receipt.site(), keeper)));
     }
 
     private CompletableFuture<Outcome> carryTo(
             Shard keeper, List<Answer<Mark>> quorum, Carry carry, BooleanSupplier wanted) {
         Shard from = carry.from();
-        Receipt receipt = receiptOf(from, keeper);
+        Receipt receipt = receiptOf(carry, keeper);
         Lineage least = least(quorum);
         Lineage kept = least.covers(receipt.keeperHad()) || !Safeguard.RECEIPT_CHECKED.holds()
                 ? least.raise(receipt.carried())
@@ -133,12 +139,13 @@ final class Carrier {
                         if (shard.state().isSealed()) {
                             // Not the marks: a keeper that was filled again has a lineage of its own lost logs.
                             return requireStillKept(
+                                    receipt.site(),
                                     keeper,
                                     quorum.stream()
                                             .map(it -> it.body().vector())
                                             .reduce(handover.keeperHad(), LogVector::raise));
                         }
-                        share(new Receipt(from, keeper, carried, keeperHad));
+                        share(new Receipt(from, keeper, carried, keeperHad, receipt.site()));
                         return Async.done();
                     })
                     .thenApply(done -> handover.outcome());
@@ -146,9 +153,9 @@ final class Carrier {
     }
 
     /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */
-    private CompletableFuture<Void> requireStillKept(Shard keeper, LogVector keeperHad) {
+    private CompletableFuture<Void> requireStillKept(String site, Shard keeper, LogVector keeperHad) {
         return bench.marks()
-                .covering(keeper, keeperHad, bench.limits().callTimeout())
+                .covering(site, keeper, keeperHad, bench.limits().callTimeout())
                 .thenAccept(quorum -> {});
     }
 

@@ -115,7 +115,7 @@ final class Handover {
         ReplicaCalls.Read read =
                 new ReplicaCalls.Read(keeper, rows.stream().map(Row::key).toList(), true);
         return bench.quorums()
-                .askAll(keeper.group(), bench.site(), TransferCalls.HEADS, read)
+                .askAll(keeper.group(), bench.siteOf(carry), TransferCalls.HEADS, read)
                 .thenCompose(quorum -> {
                     List<Map<Key, RowHead>> held = new ArrayList<>();
                     for (Answer<TransferCalls.Heads> answer : quorum) {
@@ -138,7 +138,11 @@ final class Handover {
                 .mapToLong(row -> Pages.requireIntact(carry.from(), row).bytes())
                 .sum();
         return bench.quorums()
-                .askAll(keeper.group(), bench.site(), TransferCalls.KEEP, new ReplicaCalls.Write(keeper, rows, false))
+                .askAll(
+                        keeper.group(),
+                        bench.siteOf(carry),
+                        TransferCalls.KEEP,
+                        new ReplicaCalls.Write(keeper, rows, false))
                 .thenCompose(quorum -> {
                     quorum.forEach(
                             answer -> keeperHad = keeperHad.raise(answer.body().vector()));

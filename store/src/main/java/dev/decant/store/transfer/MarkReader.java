@@ -81,10 +81,15 @@ public final class MarkReader {
 
     /** Of a quorum of this site that serves the shard, once that covers the vector. */
     public CompletableFuture<List<Answer<Mark>>> covering(Shard shard, LogVector vector, Duration patience) {
+        return covering(quorums.peers().site(), shard, vector, patience);
+    }
+
+    public CompletableFuture<List<Answer<Mark>>> covering(
+            String site, Shard shard, LogVector vector, Duration patience) {
         ReplicaCalls.Cover cover = new ReplicaCalls.Cover(vector, List.of(shard), patience);
         return quorums.askAll(
                 shard.group(),
-                quorums.peers().site(),
+                site,
                 holder -> quorums.peers()
                         .call(holder, ReplicaCalls.COVER, cover, patience.multipliedBy(2))
                         .thenApply(it -> new Answer<>(

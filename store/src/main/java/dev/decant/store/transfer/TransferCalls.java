@@ -192,20 +192,31 @@ public final class TransferCalls {
      * @param keepers the shards of the storage that stays which share hashes with this one. None for a deleted table
      * @param forQuorum see {@link Send}
      * @param bytesPerSecond 0 for no limit
+     * @param site whose quorum of the keepers gets the rows, or empty for the one that the replica's own site uses
      */
     public record Carry(
             @Tag(1) Shard from,
             @Tag(2) List<Shard> keepers,
             @Tag(3) boolean forQuorum,
             @Tag(4) WorkPriority priority,
-            @Tag(5) long bytesPerSecond) {}
+            @Tag(5) long bytesPerSecond,
+            @Tag(9) String site) {
+        public Carry(Shard from, List<Shard> keepers, boolean forQuorum, WorkPriority priority, long bytesPerSecond) {
+            this(from, keepers, forQuorum, priority, bytesPerSecond, "");
+        }
+
+        public Carry into(String host) {
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, host);
+        }
+    }
 
     /** While the keeper's quorum covers {@code keeperHad}, it has all that {@code carried} stands for. */
     public record Receipt(
             @Tag(1) Shard from,
             @Tag(2) Shard keeper,
             @Tag(3) Lineage carried,
-            @Tag(4) Lineage keeperHad) {}
+            @Tag(4) Lineage keeperHad,
+            @Tag(9) String site) {}
 
     public record Heads(@Tag(1) LogVector vector, @Tag(2) List<RowHead> heads) {}
 

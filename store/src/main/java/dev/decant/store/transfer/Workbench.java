@@ -27,6 +27,11 @@ record Workbench(
         return run.self().site();
     }
 
+    /** The site for which a carry asks the keepers' quorum. */
+    String siteOf(TransferCalls.Carry carry) {
+        return carry.site().isEmpty() ? site() : carry.site();
+    }
+
     <T> CompletableFuture<T> work(Optional<WorkPriority> pace, Supplier<T> work) {
         return pace.map(priority -> ports.workers().paced(priority, work))
                 .orElseGet(() -> ports.workers().now(work));

@@ -1,0 +1,81 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Group;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Which site's replicas a guest uses. All of its processes must use the same, or a read could miss a write. That choice changes only
+ * when the host is retired, and they never use both: they leave the old host within a lease of their site's agreeing to retire it,
+ * no site fences it sooner than that, and they turn to the next once they know of the fence.
+ */
+final class Hosts {
+    private final ProtocolLoop loop;
+    private final StoreAccess access;
+    private final CharterSource charters;
+    private final Supplier<CatalogStore> catalog;
+    private final Set<String> leaving = new HashSet<>();
+    private CompletableFuture<Void> renewal = Async.done();
+    private boolean wasGranted;
+    private long sinceNanos;
+    private long sinceMicros;
+
+    Hosts(ProtocolLoop loop, StoreAccess access, CharterSource charters, Supplier<CatalogStore> catalog) {
+        this.loop = loop;
+        this.access = access;
+        this.charters = charters;
+        this.catalog = catalog;
+    }
+
+    CompletableFuture<Optional<String>> find(Group group, String site) {
+        if (group.isIn(site)) {
+            return CompletableFuture.completedFuture(Optional.of(site));
+        }
+        if (renewal.isDone() && !isYoungerThan(access.lease().dividedBy(3))) {
+            renewal = renew();
+        }
+        return (isYoungerThan(access.lease()) ? Async.done() : renewal).thenApply(leased -> choose(group, site));
+    }
+
+    private Optional<String> choose(Group group, String site) {
+        if (!isYoungerThan(access.lease())) {
+            throw new Unavailable("the catalog in " + access.site() + " to say which sites are retired");
+        }
+        Optional<String> host =
+                group.only().stream().filter(it -> !charters.shutsOut(it)).findFirst();
+        if (site.equals(access.site())
+                && host.filter(leaving::contains).isPresent()
+                && Safeguard.ONE_HOST_AT_A_TIME.holds()) {
+            throw new Unavailable("the retirement of " + host.get() + ", whose replicas this site has used");
+        }
+        return host;
+    }
+
+    /** A suspended machine's monotonic clock may stand still, so either clock can end the lease. */
+    private boolean isYoungerThan(Duration age) {
+        return wasGranted
+                && loop.nanos() - sinceNanos < age.toNanos()
+                && loop.wallMicros() - sinceMicros < age.toNanos() / 1000;
+    }
+
+    private CompletableFuture<Void> renew() {
+        long nanos = loop.nanos();
+        long micros = loop.wallMicros();
+        return SiteRegistry.leaving(catalog.get(), access.site())
+                .thenAcceptBoth(catalog.get().readFences(), (agreed, charter) -> {
+                    leaving.addAll(agreed);
+                    wasGranted = true;
+                    sinceNanos = nanos;
+                    sinceMicros = micros;
+                });
+    }
+}
