@@ -31,12 +31,16 @@ import java.util.stream.Stream;
  * no mover but this one. Only those groups count, since the ring of another may be gone for good.
  */
 public final class BarrierRepair {
+    private record Barrier(long group, String from, String to) {}
+
     private final Ports ports;
     private final Settings settings;
     private final Catalog catalog;
     private final Copies copies;
     private final Barriers barriers;
-    private final Map<Long, CompletableFuture<?>> passed = new HashMap<>();
+    /** Each by itself: behind a backlog, all of a group's would seldom pass in the same try. */
+    private final Map<Barrier, CompletableFuture<Void>> passed = new HashMap<>();
+
     private final Set<String> repaired = new HashSet<>();
     private List<String> sites = List.of();
     private State state = State.RUNNING;
@@ -63,7 +67,11 @@ public final class BarrierRepair {
     private CompletableFuture<Void> rest(String id, Throwable failure) {
         PeriodicTask.reportIfBug(ports, id, failure);
         // A backlog may take longer than the patience, so long as it shrinks.
-        long now = passed.keySet().stream().mapToLong(barriers::advancesOf).sum();
+        long now = passed.keySet().stream()
+                .mapToLong(Barrier::group)
+                .distinct()
+                .map(barriers::advancesOf)
+                .sum();
         advancedAt = now > advances ? ports.loop().nanos() : advancedAt;
         advances = now;
         if (ports.loop().nanos() - advancedAt
@@ -132,10 +140,14 @@ public final class BarrierRepair {
     }
 
     private CompletableFuture<?> pass(long group) {
-        CompletableFuture<?> pass = passed.get(group);
+        return Async.map(sites, from -> Async.map(sites, to -> pass(new Barrier(group, from, to))));
+    }
+
+    private CompletableFuture<Void> pass(Barrier barrier) {
+        CompletableFuture<Void> pass = passed.get(barrier);
         if (pass == null || pass.isCompletedExceptionally()) {
-            pass = Async.map(sites, from -> Async.map(sites, to -> barriers.pass(group, from, to)));
-            passed.put(group, pass);
+            pass = barriers.pass(barrier.group, barrier.from, barrier.to);
+            passed.put(barrier, pass);
         }
         return pass;
     }

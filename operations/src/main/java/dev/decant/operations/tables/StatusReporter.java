@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Tells operators what the facts mean, by the same state machine that the movers follow. */
 final class StatusReporter {
@@ -186,7 +187,10 @@ final class StatusReporter {
         List<String> waits = new ArrayList<>(obstacles);
         if (!silent.isEmpty()) {
             // Sites that only wait for those hold nothing up, so they are not named beside them.
-            waits.replaceAll(note -> note.startsWith(StepExecutor.OTHER_SITES) ? StepExecutor.OTHER_SITES : note);
+            waits.replaceAll(note -> Stream.of(StepExecutor.OTHER_SITES, StepExecutor.OTHER_SITES_MIRRORING)
+                    .filter(note::startsWith)
+                    .findFirst()
+                    .orElse(note));
             waits.add(0, String.join(", ", silent) + " to " + taskOf(top.step()));
         }
         return waits.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", waits));

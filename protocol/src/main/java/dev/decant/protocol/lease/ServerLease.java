@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -45,6 +46,7 @@ public final class ServerLease {
     private final Map<String, Long> applied = new TreeMap<>();
     private Optional<Moment> renewed = Optional.empty();
     private CompletableFuture<Void> nextRenewal = new CompletableFuture<>();
+    private OptionalLong renewedIn = OptionalLong.empty();
     private long counter;
     private boolean woken;
 
@@ -112,8 +114,9 @@ public final class ServerLease {
     /** The time is noted first: the lease must not outlast what the invalidation log said, however long the calls take. */
     private CompletableFuture<Void> renew() {
         Moment noted = Moment.now(ports.loop());
+        OptionalLong epoch = ports.metadata().siteEpoch();
         return beat().thenCompose(written -> applyInvalidations()).thenAccept(foundAny -> {
-            extend(noted);
+            extend(noted, epoch);
             if (foundAny) {
                 wake();
             }
@@ -131,7 +134,7 @@ public final class ServerLease {
                         ports.loop().wallMicros()));
     }
 
-    private void extend(Moment noted) {
+    private void extend(Moment noted, OptionalLong epoch) {
         if (!heartbeats.isStarted()) {
             return;
         }
@@ -139,12 +142,16 @@ public final class ServerLease {
             ports.events().record(Event.LEASE_LAPSED, run, "");
         }
         // A log may have appeared meanwhile and left no gap to see: erased for its age, or lost with the site's disks.
-        boolean keptUp =
-                holds() && renewed.get().isWithin(settings.limits().logKeep().dividedBy(2), ports.loop());
+        boolean isNothingLost = holds()
+                || (renewedIn.isPresent() && renewedIn.equals(ports.metadata().siteEpoch()));
+        boolean keptUp = isNothingLost
+                && renewed.isPresent()
+                && renewed.get().isWithin(settings.limits().logKeep().dividedBy(2), ports.loop());
         if (!keptUp && Safeguard.FLUSH_AFTER_LAPSE.holds()) {
             cache.markAllStale("after a lapse");
         }
         renewed = Optional.of(noted);
+        renewedIn = epoch;
         CompletableFuture<Void> waiting = nextRenewal;
         nextRenewal = new CompletableFuture<>();
         waiting.complete(null);

@@ -1,6 +1,7 @@
 package dev.decant.protocol.port;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +30,14 @@ public interface MetadataStore {
      */
     default CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
         return read(partition, from, limit);
+    }
+
+    /**
+     * While this stays the same, this process's reads of the site's own partitions have met no replica that may have forgotten a
+     * row. Empty if the store cannot tell.
+     */
+    default OptionalLong siteEpoch() {
+        return OptionalLong.empty();
     }
 
     /** Like {@link #read}, at a quorum of every site: what one site's quorum had, all have when it returns. */

@@ -2,9 +2,13 @@ package dev.decant.protocol.sites;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.sites.SiteFact.Stage;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -50,8 +54,45 @@ public record SiteFacts(String site, List<String> all, List<SiteFact> facts) {
         return silent.isEmpty() ? awaited(Stage.FENCED, leaving()) : silent;
     }
 
-    /** What this site says next. It fences only what all the rest have agreed to, since a fence may spread to them. */
+    /** What this site says next. */
     Optional<SiteFact> next() {
+        return agreeOrFence().or(this::endCircle);
+    }
+
+    /**
+     * Sites that were each told to retire another wait for each other in a circle. The first of them then also retires those that it
+     * waits for, as an operator has ordered in a site that it has given up. Taken in turn, the orders could have ended the same way.
+     */
+    private Optional<SiteFact> endCircle() {
+        List<String> circle = awaitedInTurn();
+        boolean isFirst = !circle.isEmpty() && circle.get(0).equals(site);
+        return isFirst
+                        && circle.stream()
+                                .map(this::seenFrom)
+                                .allMatch(it -> it.agreeOrFence().isEmpty()
+                                        && it.awaitedInTurn().contains(site))
+                ? Optional.of(agreeTo(awaited()))
+                : Optional.empty();
+    }
+
+    /** Those whose agreement this site waits for, those that they wait for, and so on, sorted. */
+    private List<String> awaitedInTurn() {
+        Set<String> found = new TreeSet<>();
+        Queue<String> asking = new ArrayDeque<>(List.of(site));
+        while (!asking.isEmpty()) {
+            awaited(Stage.AGREED, said(asking.remove(), Stage.AGREED)).stream()
+                    .filter(found::add)
+                    .forEach(asking::add);
+        }
+        return List.copyOf(found);
+    }
+
+    private SiteFacts seenFrom(String other) {
+        return new SiteFacts(other, all, facts);
+    }
+
+    /** It fences only what all the rest have agreed to, since a fence may spread to them. */
+    private Optional<SiteFact> agreeOrFence() {
         List<String> leaving = leaving();
         return facts.stream()
                 .filter(it -> !leaving.contains(it.site()) && !it.leaving().contains(site))

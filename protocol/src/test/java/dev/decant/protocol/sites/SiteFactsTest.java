@@ -1,7 +1,6 @@
 package dev.decant.protocol.sites;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.protocol.sites.SiteFact.Stage;
 import java.util.List;
@@ -20,7 +19,29 @@ class SiteFactsTest {
     @Test
     void retirementsInACircleEndUnasked() {
         assertThat(IN_A_CIRCLE.retired()).isEmpty();
-        assumeTrue(IN_A_CIRCLE.next().isPresent(), "expected to fail: each waits for a site that has given it up");
+        SiteFacts agreed = IN_A_CIRCLE.with(List.of(IN_A_CIRCLE.next().orElseThrow()));
+        SiteFacts fenced = agreed.with(List.of(agreed.next().orElseThrow()));
+
+        assertThat(fenced.retired()).containsExactly("north", "west");
+        for (String other : List.of("north", "west")) {
+            assertThat(new SiteFacts(other, fenced.all(), IN_A_CIRCLE.facts()).next())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aSiteThatNoOperatorHasNamedIsNeverGivenUp() {
+        SiteFacts outvoted = new SiteFacts(
+                "east",
+                IN_A_CIRCLE.all(),
+                List.of(
+                        new SiteFact("east", Stage.AGREED, List.of("west")),
+                        new SiteFact("west", Stage.AGREED, List.of("east"))));
+
+        assertThat(outvoted.next()).isEmpty();
+        assertThat(outvoted.with(List.of(new SiteFact("north", Stage.AGREED, List.of("east"))))
+                        .next())
+                .isEmpty();
     }
 
     @Test

@@ -21,6 +21,7 @@ import dev.decant.store.format.Group;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -60,6 +61,11 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     @Override
     public CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
         return play(Verb.READ, partition.name(), () -> real.metadata().poll(partition, from, limit));
+    }
+
+    @Override
+    public OptionalLong siteEpoch() {
+        return real.metadata().siteEpoch();
     }
 
     @Override

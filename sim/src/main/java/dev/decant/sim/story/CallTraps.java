@@ -1,5 +1,6 @@
 package dev.decant.sim.story;
 
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.SimulatedProcess;
@@ -73,7 +74,7 @@ final class CallTraps implements FaultInjector {
         return Optional.empty();
     }
 
-    /** What is a storage, the start of a partition's name, or the step that a fact records. */
+    /** What is a storage, the start of a partition's name, or the step that a fact records or confirms. */
     private static boolean matches(StoryCommand trap, Call call) {
         String what = trap.word(3);
 
@@ -84,6 +85,7 @@ final class CallTraps implements FaultInjector {
         }
         // Notifications lie in the facts' group, and stories tell the two apart.
         return call.target().toString().replace("facts#!", "").startsWith(what)
-                || call.steps().stream().anyMatch(fact -> fact.step().toString().equals(what));
+                || call.steps().stream().anyMatch(fact -> fact.step().toString().equals(what))
+                || call.facts(Fact.Confirmed.class).stream().anyMatch(fact -> what.equals("confirmed-" + fact.step()));
     }
 }

@@ -71,7 +71,9 @@ final class WireTraps {
             case OPEN -> {
                 // A pull waits at its sender, and would bring one more batch through a line that is set meanwhile.
                 request.holdAnswer(send -> {
-                    if (request.call().kind().name().equals("pull") && outcomeOf(request) == Outcome.REFUSED) {
+                    if (!traps.isEmpty()
+                            && request.call().kind().name().equals("pull")
+                            && outcomeOf(request) == Outcome.REFUSED) {
                         request.fail("the story refuses it");
                     } else {
                         send.run();

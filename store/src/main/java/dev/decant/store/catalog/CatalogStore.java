@@ -16,6 +16,7 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Term;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.QuorumRows;
 import dev.decant.store.quorum.Quorums;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -43,6 +45,10 @@ final class CatalogStore implements MetadataStore {
     private final StoreLimits limits;
     private final String site;
     private final Map<Long, Polls> polls = new TreeMap<>();
+    /** The term in which each seat of this site's own catalog last answered. A replica forgets nothing within a term. */
+    private final Map<Integer, Term> siteTerms = new TreeMap<>();
+
+    private long siteEpoch;
     private long lastMicros;
     private long lastNanos;
 
@@ -110,7 +116,20 @@ final class CatalogStore implements MetadataStore {
     }
 
     private Polls pollsOf(long group) {
-        return polls.computeIfAbsent(group, first -> new Polls(loop, quorums, limits));
+        return polls.computeIfAbsent(group, first -> new Polls(loop, quorums, limits, this::noteTerm));
+    }
+
+    @Override
+    public OptionalLong siteEpoch() {
+        return OptionalLong.of(siteEpoch);
+    }
+
+    private void noteTerm(Answer<?> answer) {
+        Term term = answer.voice().term();
+        if (answer.from().id().group() != Group.CATALOG
+                && !term.equals(siteTerms.put(answer.voice().seat(), term))) {
+            siteEpoch++;
+        }
     }
 
     @Override
@@ -256,6 +275,7 @@ final class CatalogStore implements MetadataStore {
         lastMicros = LatestVersion.time(
                 quorum.stream().map(it -> it.voice().clockMicros()).toList(), loop.wallMicros());
         lastNanos = loop.nanos();
+        quorum.forEach(this::noteTerm);
         return quorum;
     }
 

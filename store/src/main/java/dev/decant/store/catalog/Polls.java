@@ -2,6 +2,7 @@ package dev.decant.store.catalog;
 
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.store.call.Answer;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.ReplicaId;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -39,11 +41,13 @@ final class Polls {
     private final ProtocolLoop loop;
     private final Quorums quorums;
     private final StoreLimits limits;
+    private final Consumer<Answer<?>> onAnswer;
     private final Set<Long> hashes = new TreeSet<>();
     private final Map<Page, Found> found = new HashMap<>();
     private final Map<ReplicaId, Watch> watches = new HashMap<>();
 
-    Polls(ProtocolLoop loop, Quorums quorums, StoreLimits limits) {
+    Polls(ProtocolLoop loop, Quorums quorums, StoreLimits limits, Consumer<Answer<?>> onAnswer) {
+        this.onAnswer = onAnswer;
         this.loop = loop;
         this.quorums = quorums;
         this.limits = limits;
@@ -104,6 +108,7 @@ final class Polls {
                         patience.plus(limits.callTimeout()))
                 .whenComplete((answer, failure) -> {
                     if (failure == null) {
+                        onAnswer.accept(answer);
                         answer.body().hashes().forEach(this::hasWritten);
                     } else {
                         found.clear();
