@@ -40,6 +40,8 @@ paths:
       x-role: reader
       parameters:
         - {name: If-None-Match, in: header, description: The ETags that the client has., schema: {type: string}}
+        - {name: atLeast, in: query, description: "Answer only once this site has that write of the key, or one that overrules it. Otherwise `503 not-yet`.", schema: {$ref: "#/components/schemas/Version"}}
+        - {name: wait, in: query, description: "With `atLeast`: how long to wait for it, at most 30s.", schema: {type: string, default: 1s}}
       responses:
         "304":
           description: The client has the current version.
@@ -98,12 +100,15 @@ paths:
     get:
       tags: [Documents]
       operationId: scanDocuments
-      summary: Scan a table, or one segment of it
+      summary: Scan a table or one segment of it, or list the keys with a prefix
       description: A key that exists throughout appears exactly once, as fresh as a get. Cursors and segments stay good on any server, through any number of moves. A cursor is good only for the table that gave it, and for no later one of that name.
       x-role: reader
       parameters:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
+        - {name: prefix, in: query, description: "List only the keys that begin so, by their UTF-8 bytes. It must contain the table's `keySeparator`, and does not go with `segments` or `deleted`.", schema: {type: string}}
+        - {name: order, in: query, description: With `prefix`., schema: {enum: [asc, desc], default: asc}}
+        - {name: after, in: query, description: "With `prefix`: begin beyond this whole key, in that order. A cursor outranks it.", schema: {type: string}}
         - {name: segments, in: query, description: Into how many parts to cut the table., schema: {type: integer, minimum: 1, default: 1}}
         - {name: segment, in: query, description: "Which part, from 0.", schema: {type: integer, minimum: 0, default: 0}}
         - $ref: "#/components/parameters/tableId"
@@ -238,6 +243,7 @@ paths:
               properties:
                 placement: {type: string}
                 shards: {$ref: "#/components/schemas/Shards"}
+                keySeparator: {type: string, minLength: 1, maxLength: 16, description: "Keys that are equal up to its first occurrence are kept together and in order, so that they can be listed by `prefix`. It never changes."}
                 versionFloor: {$ref: "#/components/schemas/Version", description: "For a restore: every put and delete goes above this version. With it, a table that is there gets `409`, unless the same `Idempotency-Key` created it. Repeat the call until it shows a primary, and only then restore: it gets `409` if a racing creation came first."}
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -981,6 +987,7 @@ components:
         primary: {oneOf: [{$ref: "#/components/schemas/Storage"}, {type: "null"}]}
         storages: {type: array, items: {$ref: "#/components/schemas/Storage"}, description: Those not yet purged.}
         move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}], description: The latest one.}
+        keySeparator: {type: [string, "null"], description: Null unless its keys are ordered.}
         neverServed: {type: boolean, description: "Whether this site is sure to have acknowledged no write to it. A table that has no primary may have some, if the site has lost its catalog's disks."}
     Move:
       type: object
@@ -1222,4 +1229,5 @@ components:
         - {const: corrupt-document, title: "500", description: A stored document does not match its checksum. Put or delete that key.}
         - {const: internal-error, title: "500", description: A bug. The server's log has it under the request's id.}
         - {const: unavailable, title: "503", description: Storage or the catalog did not answer in time. A write may still take effect.}
+        - {const: not-yet, title: "503", description: This site does not have the version that `atLeast` names.}
         - {const: not-ready, title: "503", description: "The process has no lease, or is stopping."}

@@ -45,11 +45,18 @@ public abstract sealed class DecantException extends RuntimeException {
     public static final class Unanswered extends DecantException {
         private static final long serialVersionUID = 1L;
 
+        static final String NOT_YET = "not-yet";
+
         private final boolean mayTakeEffect;
 
         Unanswered(String message, boolean mayTakeEffect, @Nullable Throwable cause) {
             super(message, cause);
             this.mayTakeEffect = mayTakeEffect;
+        }
+
+        /** Whether the site is well, but still lacks the version that a read has asked for. */
+        public boolean isNotYet() {
+            return getCause() instanceof Refused answer && answer.code().equals(NOT_YET);
         }
 
         /** Whether a change reached a server, so that it may take effect now, later or never. */

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.client.DecantException.Refused;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +26,25 @@ public final class Documents {
 
     /** The document, byte for byte; empty if the table has none under this key. A missing table is refused. */
     public Call<Optional<Document>> get(String key) {
-        Call<Optional<Document>> found = transport
-                .call(Request.get("tables", table, "docs", key).query("tableId", tableId))
-                .map(response -> Optional.of(document(key, response)));
+        return read(key, Request.get("tables", table, "docs", key).query("tableId", tableId));
+    }
+
+    /**
+     * Like {@link #get(String)}, once this site has that version, which another site may have written, or one that overrules it.
+     *
+     * @param wait at most 30 s. After that the call fails, and {@link DecantException.Unanswered#isNotYet} says so
+     */
+    public Call<Optional<Document>> getAtLeast(String key, String version, Duration wait) {
+        return read(
+                key,
+                Request.get("tables", table, "docs", key)
+                        .query("tableId", tableId)
+                        .query("atLeast", Objects.requireNonNull(version))
+                        .waiting(wait));
+    }
+
+    private Call<Optional<Document>> read(String key, Request request) {
+        Call<Optional<Document>> found = transport.call(request).map(response -> Optional.of(document(key, response)));
         return () -> Chain.recover(found.async(), Documents::emptyIfAbsent);
     }
 
@@ -38,6 +57,20 @@ public final class Documents {
     /** Gives the version of the deletion, whether or not there was a document. */
     public Call<String> delete(String key) {
         return write(key, Request.delete("tables", table, "docs", key));
+    }
+
+    /** The documents whose keys begin so, by their UTF-8 bytes. The prefix must contain the table's {@link Table#keySeparator}. */
+    public Listing<Document> list(String prefix) {
+        return list(prefix, KeyOrder.ASC, null);
+    }
+
+    /** The same in either order, beyond a whole key if one is given. */
+    public Listing<Document> list(String prefix, KeyOrder order, @Nullable String after) {
+        return listing(Request.get("tables", table, "docs")
+                .query("tableId", tableId)
+                .query("prefix", Objects.requireNonNull(prefix))
+                .query("order", order.name().toLowerCase(Locale.ROOT))
+                .query("after", after));
     }
 
     /** Every document, in no useful order. A key that exists throughout appears exactly once, through any move. */

@@ -39,7 +39,9 @@ final class HttpSender {
         var exchange = http.sendAsync(address(server, request), BodyHandlers.ofByteArray());
         // HttpRequest.timeout ends with the headers, so a server paused in mid-body would hold the call for good.
         return exchange.thenApply(this::keepToItsSite)
-                .orTimeout(timeout.toMillis() * (request.isSurvey() ? SURVEY_PATIENCE : 1), MILLISECONDS)
+                .orTimeout(
+                        timeout.toMillis() * (request.isSurvey() ? SURVEY_PATIENCE : 1) + request.waitMillis(),
+                        MILLISECONDS)
                 .whenComplete((response, failure) -> exchange.cancel(true));
     }
 

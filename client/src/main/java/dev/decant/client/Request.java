@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.joining;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ record Request(
         byte @Nullable [] content,
         @Nullable String idempotencyKey,
         Effect effect) {
+    private static final Pattern WAIT = Pattern.compile("[?&]wait=([0-9]{1,9})ms$");
+
     /** What a try does that arrives. */
     enum Effect {
         NONE,
@@ -80,6 +84,19 @@ record Request(
         return target.startsWith("/v1/plans")
                 || target.startsWith("/v1/placements")
                 || (changesSomething() && target.equals("/v1/batches"));
+    }
+
+    /** Lets the server hold the answer back for so long. It must be the last parameter. */
+    Request waiting(Duration wait) {
+        return query("wait", spell(wait));
+    }
+
+    long waitMillis() {
+        if (!target.endsWith("ms")) {
+            return 0;
+        }
+        Matcher wait = WAIT.matcher(target);
+        return wait.find() ? Long.parseLong(wait.group(1)) : 0;
     }
 
     /** A duration as the API spells it, or null for null. */

@@ -1,6 +1,7 @@
 package dev.decant.client;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table, as the answering server sees it.
@@ -10,5 +11,13 @@ import java.util.List;
  * @param storages those not yet purged
  * @param move the latest one, or null
  * @param neverServed whether that site is sure to have acknowledged no write to it. The lack of a primary does not prove that
+ * @param keySeparator null unless its keys are ordered
  */
-public record Table(String name, String id, Storage primary, List<Storage> storages, Move move, boolean neverServed) {}
+public record Table(
+        String name,
+        String id,
+        Storage primary,
+        List<Storage> storages,
+        Move move,
+        boolean neverServed,
+        @Nullable String keySeparator) {}

@@ -19,15 +19,26 @@ public final class Tables {
     /** Estimates: the size of one copy, and the requests of all sites. */
     public record Usage(long bytes, double requestsPerSecond) {}
 
+    private record Creation(
+            String placement,
+            int shards,
+            @Nullable String keySeparator,
+            @Nullable String versionFloor) {}
+
     Tables(Transport transport) {
         this.transport = transport;
     }
 
     /** Harmless to repeat with the same shape. The table is usable on a server once it shows a primary there. */
     public Call<Table> create(String name, String placement, int shards) {
+        return create(name, placement, shards, null);
+    }
+
+    /** With a separator, keys that are equal up to its first occurrence can be {@linkplain Documents#list listed} in order. */
+    public Call<Table> create(String name, String placement, int shards, @Nullable String keySeparator) {
         return transport.call(
                 Request.put("tables", name)
-                        .body(new Shape(placement, shards))
+                        .body(new Creation(placement, shards, keySeparator, null))
                         .idempotencyKey(UUID.randomUUID().toString()),
                 Table.class);
     }
@@ -37,20 +48,25 @@ public final class Tables {
      * A table that is there is refused, unless a call with the same key created it. Repeat the call until it shows a
      * primary, and only then restore: it is refused if a racing creation came first.
      */
-    public Call<Table> createForRestore(String name, Shape shape, String greatestVersion, String idempotencyKey) {
-        return transport.call(forRestore(name, shape, greatestVersion, idempotencyKey), Table.class);
+    public Call<Table> createForRestore(
+            String name, Shape shape, @Nullable String keySeparator, String greatestVersion, String idempotencyKey) {
+        return transport.call(forRestore(name, shape, keySeparator, greatestVersion, idempotencyKey), Table.class);
     }
 
     /** A repeat of {@link #createForRestore} that can create nothing. It is refused unless the key created this table. */
-    public Call<Table> repeatForRestore(Table table, Shape shape, String greatestVersion, String idempotencyKey) {
+    public Call<Table> repeatForRestore(
+            Table table, Shape shape, @Nullable String keySeparator, String greatestVersion, String idempotencyKey) {
         return transport.call(
-                forRestore(table.name(), shape, greatestVersion, idempotencyKey).query("id", table.id()), Table.class);
+                forRestore(table.name(), shape, keySeparator, greatestVersion, idempotencyKey)
+                        .query("id", table.id()),
+                Table.class);
     }
 
-    private static Request forRestore(String name, Shape shape, String greatestVersion, String idempotencyKey) {
-        record Creation(String placement, int shards, String versionFloor) {}
+    private static Request forRestore(
+            String name, Shape shape, @Nullable String keySeparator, String greatestVersion, String idempotencyKey) {
+
         return Request.put("tables", name)
-                .body(new Creation(shape.placement(), shape.shards(), greatestVersion))
+                .body(new Creation(shape.placement(), shape.shards(), keySeparator, greatestVersion))
                 .idempotencyKey(idempotencyKey);
     }
 

@@ -90,6 +90,11 @@ final class Transport {
                 return completedFuture(response);
             }
             Refused problem = problemIn(response);
+            if (problem.code().equals(Unanswered.NOT_YET)) {
+                // The server is well, and has waited as long as the caller wanted.
+                rotation.answered(server);
+                return failedFuture(new Unanswered(problem.getMessage(), false, problem));
+            }
             if (status >= 500) {
                 return failOver(server, problem.getMessage(), true, null);
             }

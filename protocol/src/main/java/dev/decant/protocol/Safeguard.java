@@ -83,6 +83,8 @@ public enum Safeguard {
     FAR_FILL,
     /** A mirroring order's target stays live under a higher order, as it may have been promoted. {@code TableIncarnation} */
     KEEP_SUPERSEDED_LIVE,
+    /** A read that names a version answers only once its row covers that. {@code AwaitedRead} */
+    AT_LEAST_COVERS,
     /** A write goes to every live storage. {@code LiveSet} */
     WRITE_BOTH,
     /** A read asks every live storage. {@code LiveSet} */
@@ -127,6 +129,10 @@ public enum Safeguard {
     CREATION_CONFIRMS_COPIED,
     /** Whoever finds no primary where a creation may have been promoted, promotes it. {@code FirstPromotion} */
     PROMOTE_AGAIN,
+    /** A creation that lost a race to one with another key separator never joins the live set. {@code TableIncarnation} */
+    OTHER_SEPARATOR_NEVER_LIVE,
+    /** It is void already if every site has confirmed the other, whose promotion may yet surface. {@code TableIncarnation} */
+    SEPARATOR_OF_CONFIRMED_RIVAL,
     /** A deletion outranks every order of its table. {@code TableCommands} */
     DELETION_OUTRANKS,
     /** The old primary stays live in a site until that site has switched, whoever promoted. {@code TableIncarnation} */

@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import dev.decant.operations.batch.InvalidPlan;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.documents.NotYet;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.support.Async;
@@ -57,7 +58,8 @@ public final class SimulatedProcess<R> {
             if (!(cause instanceof RequestRefused
                     || cause instanceof InvalidPlan
                     || cause instanceof Unavailable
-                    || cause instanceof CorruptRow)) {
+                    || cause instanceof CorruptRow
+                    || cause instanceof NotYet)) {
                 world.check(() -> {
                     throw new AssertionError("a request to " + name + " met a bug: " + cause, cause);
                 });

@@ -8,6 +8,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableCommands;
+import dev.decant.operations.tables.TableRequest;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.sim.store.CallOutcome;
@@ -153,7 +154,8 @@ class LateCommandsTest {
     }
 
     private TableCommands.Created repeatCreation(String key) {
-        return ask(server -> server.tables().create(TABLE, "hot", 1, 1, Optional.of(key), "test"));
+        return ask(
+                server -> server.tables().create(TABLE, new TableRequest("hot", 1, "", 1), Optional.of(key), "test"));
     }
 
     private String move(int shards) {

@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.decant.cli.file.DocumentSource;
 import dev.decant.cli.file.PartialFile;
 import dev.decant.cli.terminal.ExitCode;
@@ -28,7 +29,13 @@ final class BackupFolder {
     /** @param selection which tables were asked for, in words */
     record Header(int format, String site, String began, String selection, List<SavedTable> tables) {}
 
-    record SavedTable(String name, String id, Shape shape) {}
+    record SavedTable(
+            String name,
+            String id,
+            Shape shape,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String keySeparator) {}
 
     /** @param cursors where the table's export goes on after this part */
     record Part(String table, String sha256, List<String> cursors) {}

@@ -100,7 +100,7 @@ public final class BackupVerb implements Callable<Void> {
                         .toList();
         long deadline = System.nanoTime() + READY_WITHIN.toNanos();
         List<SavedTable> tables = listed.stream()
-                .map(it -> new SavedTable(it.name(), it.id(), awaitShape(it, deadline)))
+                .map(it -> new SavedTable(it.name(), it.id(), awaitShape(it, deadline), it.keySeparator()))
                 .toList();
         if (tables.isEmpty()) {
             throw ExitCode.REFUSED.because("found nothing to save in " + options.selection());

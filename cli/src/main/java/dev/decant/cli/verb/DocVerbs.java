@@ -5,10 +5,13 @@ import dev.decant.cli.file.LocalPath;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Document;
 import dev.decant.client.Documents;
+import dev.decant.client.KeyOrder;
 import dev.decant.client.Tables;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +26,7 @@ import picocli.CommandLine.Parameters;
                 Examples:
                   decant doc put reviews r1 '{"stars": 5}'
                   decant doc get reviews r1
+                  decant doc list reviews p7/ --order desc --limit 20
                   decant doc import reviews reviews.jsonl --key id
                   decant doc import reviews shop.csv.gz --key sku --rejects bad.csv
                   decant doc export reviews reviews.jsonl.gz
@@ -53,10 +57,28 @@ public final class DocVerbs {
     private record Written(String key, String version) {}
 
     @Command(description = "Print a document as it was stored; with --json, with its key and version.")
-    void get(@Mixin Which which, @Mixin CommandSession session) {
-        Document document = session.client()
-                .documents(which.table)
-                .get(which.key)
+    void get(
+            @Mixin Which which,
+            @Option(
+                            names = "--at-least",
+                            paramLabel = "VERSION",
+                            description = "Wait until this site has that write, or a later one.")
+                    @Nullable
+                    String atLeast,
+            @Option(
+                            names = "--wait",
+                            paramLabel = "DURATION",
+                            description = "With --at-least: for how long (default 1s, at most 30s).")
+                    @Nullable
+                    Duration wait,
+            @Mixin CommandSession session) {
+        if (wait != null && atLeast == null) {
+            throw ExitCode.USAGE.because("--wait needs --at-least");
+        }
+        Documents documents = session.client().documents(which.table);
+        Document document = (atLeast == null
+                        ? documents.get(which.key)
+                        : documents.getAtLeast(which.key, atLeast, wait == null ? Duration.ofSeconds(1) : wait))
                 .execute()
                 .orElseThrow(() -> ExitCode.REFUSED.because("there is no document " + which));
         // Through an entry, which puts it on one line.
@@ -90,6 +112,30 @@ public final class DocVerbs {
         if (change.proceedsTo("delete " + which)) {
             change.show(new Written(which.key, documents.delete(which.key).execute()), Written::version);
         }
+    }
+
+    @Command(
+            aliases = "ls",
+            description = "Print the documents whose keys have a prefix, in order, as {\"key\", \"version\", \"doc\"}.")
+    void list(
+            @Parameters(index = "0", paramLabel = "TABLE", description = "One that was created with --key-separator.")
+                    String table,
+            @Parameters(index = "1", paramLabel = "PREFIX", description = "It must contain the separator.")
+                    String prefix,
+            @Option(
+                            names = "--order",
+                            paramLabel = "ORDER",
+                            defaultValue = "asc",
+                            description = "asc (default) or desc.")
+                    KeyOrder order,
+            @Option(names = "--after", paramLabel = "KEY", description = "Begin beyond this whole key.") @Nullable
+                    String after,
+            @Mixin LimitOption limit,
+            @Mixin CommandSession session) {
+        limit.forEach(
+                session.client().documents(table).list(prefix, order, after),
+                session.terminal(),
+                document -> session.terminal().print(document.toEntry()));
     }
 
     @Command(aliases = "scan", description = "Write every document as {\"key\", \"version\", \"doc\"}.")

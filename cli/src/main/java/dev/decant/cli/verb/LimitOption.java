@@ -3,7 +3,10 @@ package dev.decant.cli.verb;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.client.Listing;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** Keeps a list short unless more is asked for, and says when it did. */
@@ -15,19 +18,21 @@ final class LimitOption {
     private int limit = 100;
 
     <T> List<T> of(Listing<T> listing, Terminal terminal) {
+        List<T> items = new ArrayList<>();
+        forEach(listing, terminal, items::add);
+        return items;
+    }
+
+    <T> void forEach(Listing<T> listing, Terminal terminal, Consumer<T> action) {
         if (limit < 0) {
             throw ExitCode.USAGE.because("--limit cannot be negative");
         }
-        if (limit == 0) {
-            return listing.stream().toList();
+        Iterator<T> items = (limit == 0 ? listing : listing.pageSize(Math.min(limit, 999) + 1)).iterator();
+        for (long shown = 0; (limit == 0 || shown < limit) && items.hasNext(); shown++) {
+            action.accept(items.next());
         }
-        List<T> items = listing.pageSize(Math.min(limit, 999) + 1).stream()
-                .limit(limit + 1L)
-                .toList();
-        if (items.size() <= limit) {
-            return items;
+        if (items.hasNext()) {
+            terminal.note("Showing the first " + limit + ". Use --limit 0 for all.");
         }
-        terminal.note("Showing the first " + limit + ". Use --limit 0 for all.");
-        return items.subList(0, limit);
     }
 }

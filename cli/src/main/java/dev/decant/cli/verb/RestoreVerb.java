@@ -186,7 +186,8 @@ public final class RestoreVerb implements Callable<Void> {
         try {
             change.client()
                     .tables()
-                    .repeatForRestore(table, shapeOf(saved), attempt.versionFloor(), attempt.creation())
+                    .repeatForRestore(
+                            table, shapeOf(saved), saved.keySeparator(), attempt.versionFloor(), attempt.creation())
                     .execute();
             return true;
         } catch (Refused refused) {
@@ -270,7 +271,12 @@ public final class RestoreVerb implements Callable<Void> {
     private Call<Table> order(SavedTable saved, Progress attempt) {
         return change.client()
                 .tables()
-                .createForRestore(nameOf(saved), shapeOf(saved), attempt.versionFloor(), attempt.creation());
+                .createForRestore(
+                        nameOf(saved),
+                        shapeOf(saved),
+                        saved.keySeparator(),
+                        attempt.versionFloor(),
+                        attempt.creation());
     }
 
     private void fill(SavedTable saved, Target target, DocumentCounter tally) throws IOException {

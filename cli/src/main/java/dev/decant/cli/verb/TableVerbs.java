@@ -15,9 +15,11 @@ import dev.decant.client.Tables;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,6 +47,13 @@ public final class TableVerbs {
                             defaultValue = "16",
                             description = "A power of two up to 65536 (default 16).")
                     int shards,
+            @Option(
+                            names = "--key-separator",
+                            paramLabel = "TEXT",
+                            description =
+                                    "Keep keys in order that are equal up to this text, for 'doc list'. It never changes.")
+                    @Nullable
+                    String separator,
             // Returns sooner. Off, since the table may not be usable yet. Turn it on to create many at once. Not
             // measured; no journal entry.
             @Option(
@@ -57,13 +66,15 @@ public final class TableVerbs {
         var tables = change.client().tables();
         var shape = new Shape(placement, shards);
         if (change.isDryRun()) {
+            find(change, name).execute().ifPresent(it -> requireSeparator(it, separator, ExitCode.REFUSED));
             change.proceedsTo(rehearseCreation(change, name, shape));
             return;
         }
-        Table table = tables.create(name, placement, shards).execute();
+        Table table = tables.create(name, placement, shards, separator).execute();
         if (!noWait && table.primary() == null) {
             table = awaitReady(change, watch, table);
         }
+        requireSeparator(table, separator, ExitCode.FAILED);
         requireShape(table, shape);
         change.show(table, t -> name + (t.primary() == null ? " is being created on " : " is ready on ") + shape);
     }
@@ -160,6 +171,12 @@ public final class TableVerbs {
         }
     }
 
+    private static void requireSeparator(Table table, @Nullable String asked, ExitCode otherwise) {
+        if (!Objects.equals(table.keySeparator(), asked)) {
+            throw otherwise.because(table.name() + " has been created with another key separator, which never changes");
+        }
+    }
+
     static Call<Optional<Table>> find(CommandSession session, String name) {
         return () -> session.client()
                 .tables()
@@ -202,6 +219,9 @@ public final class TableVerbs {
                 .row("id", table.id())
                 .row("primary", primary(table))
                 .row("usage", usage);
+        if (table.keySeparator() != null) {
+            columns.row("key separator", table.keySeparator());
+        }
         for (Storage storage : table.storages()) {
             columns.row(
                     "storage",

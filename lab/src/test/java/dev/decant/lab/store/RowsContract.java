@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.util.List;
@@ -75,7 +76,7 @@ abstract class RowsContract {
         write(sharded, rows);
 
         assertThat(Samples.all(HashRange.ALL, range -> {
-                    RowPage page = scan(sharded, range, limit);
+                    KeyPage page = scan(sharded, range, limit);
                     assertThat(page.rows()).hasSizeLessThanOrEqualTo(limit);
                     return page;
                 }))
@@ -93,7 +94,7 @@ abstract class RowsContract {
     }
 
     @Test
-    void aPageKeepsTheRowsOfOneHashTogether() {
+    void aPageEndsWithinAHashInEitherDirection() {
         List<Row> rows = IntStream.range(0, 30)
                 .mapToObj(n -> Row.document(new Key(n / 10, "key-" + n), new Version(1, n), new byte[1]))
                 .toList();
@@ -101,6 +102,10 @@ abstract class RowsContract {
 
         assertThat(Samples.all(HashRange.ALL, range -> scan(storage, range, 2))).isEqualTo(rows);
         assertThat(read(storage, rows.get(13).key())).contains(rows.get(13));
+        KeySpan down = new KeySpan(rows.get(12).key(), rows.get(17).key(), true);
+        assertThat(scan(storage, down, 2).rows()).containsExactly(rows.get(16), rows.get(15));
+        assertThat(Samples.all(down, rest -> scan(storage, rest, 2)))
+                .containsExactly(rows.get(16), rows.get(15), rows.get(14), rows.get(13), rows.get(12));
     }
 
     @Test
@@ -122,7 +127,7 @@ abstract class RowsContract {
         return subject.call(0, ports -> ports.rows().read(from, key));
     }
 
-    private RowPage scan(Storage from, HashRange range, int limit) {
+    private KeyPage scan(Storage from, KeySpan range, int limit) {
         return subject.call(0, ports -> ports.rows().scan(from, range, limit));
     }
 

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import java.util.ArrayList;
@@ -45,15 +46,20 @@ final class Samples {
     }
 
     /** Pages through a span, and holds each page to the contract. */
-    static List<Row> all(HashRange range, Function<HashRange, RowPage> next) {
+    static List<Row> all(HashRange range, Function<KeySpan, KeyPage> next) {
+        return all(KeySpan.of(range), next);
+    }
+
+    static List<Row> all(KeySpan span, Function<KeySpan, KeyPage> next) {
         List<Row> rows = new ArrayList<>();
-        for (HashRange rest = range; !rest.isEmpty(); ) {
-            RowPage page = next.apply(rest);
-            assertThat(page.end()).isGreaterThan(rest.from()).isLessThanOrEqualTo(rest.to());
-            HashRange covered = rest.endingAt(page.end());
-            assertThat(page.rows()).allMatch(row -> covered.contains(row.key().hash()));
+        for (KeySpan rest = span; !rest.isEmpty(); ) {
+            KeyPage page = next.apply(rest);
+            KeySpan covered = rest.before(page.end());
+            assertThat(covered.isEmpty()).isFalse();
+            assertThat(covered.end()).isEqualTo(page.end());
+            assertThat(page.rows()).allMatch(row -> covered.contains(row.key()));
             rows.addAll(page.rows());
-            rest = rest.startingAt(page.end());
+            rest = rest.beyond(page.end());
         }
         return rows;
     }

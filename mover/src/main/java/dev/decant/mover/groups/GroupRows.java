@@ -2,10 +2,10 @@ package dev.decant.mover.groups;
 
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.RowStore;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.store.quorum.QuorumRows;
 import java.util.List;
@@ -30,7 +30,12 @@ public record GroupRows(QuorumRows rows) implements RowStore {
     }
 
     @Override
-    public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
-        return rows.scan(storage, range, limit);
+    public CompletableFuture<KeyPage> scan(Storage storage, KeySpan span, int limit) {
+        return rows.scan(storage, span, limit);
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<Row>>> readAll(Storage storage, List<Key> keys, long mostBytes) {
+        return rows.readAll(storage, keys, mostBytes);
     }
 }

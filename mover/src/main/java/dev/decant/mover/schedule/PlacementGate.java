@@ -60,7 +60,9 @@ record PlacementGate(ProtocolLoop loop, Settings settings, CatalogAccess catalog
                 rank,
                 Order.Kind.CREATION,
                 Optional.empty(),
-                Optional.of(settings.placements().newStorage(rank, placement, wanted.shards())),
+                Optional.of(settings.placements()
+                        .newStorage(rank, placement, wanted.shards())
+                        .withSeparator(wanted.separator())),
                 late.terms(),
                 new Order.Origin(settings.site(), settings.name(), loop.wallMicros(), ""),
                 late.spared(),

@@ -2,6 +2,7 @@ package dev.decant.mover.schedule;
 
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.util.List;
@@ -66,6 +67,8 @@ final class ReadableTime {
                 .mapToObj(slice -> HashRange.slice(slice, slices).from())
                 .toList();
         return Async.forEach(
-                hashes, PROBES_AT_ONCE, hash -> ports.rows().scan(storage, new HashRange(hash, hash + 1), 1));
+                hashes,
+                PROBES_AT_ONCE,
+                hash -> ports.rows().scan(storage, KeySpan.of(new HashRange(hash, hash + 1)), 1));
     }
 }

@@ -275,7 +275,8 @@ public final class MoveCommands {
         }
         OrderRank rank =
                 OrderRank.of(incarnation.number(), incarnation.top().rank().number() + 1, id);
-        Optional<Storage> target = Optional.of(settings.placements().newStorage(rank, placement, shards));
+        Optional<Storage> target = Optional.of(
+                settings.placements().newStorage(rank, placement, shards).withSeparator(primary.separator()));
         return new Order(
                 rank,
                 Order.Kind.MOVE,

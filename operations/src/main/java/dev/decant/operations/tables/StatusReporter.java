@@ -49,7 +49,8 @@ final class StatusReporter {
                 incarnation.primary(),
                 incarnation.storages(settings.sites()),
                 latest,
-                wasNeverServed(incarnation)));
+                wasNeverServed(incarnation),
+                incarnation.separator()));
     }
 
     /** In a retired site no lost fact comes back, so the lack of one proves nothing. */

@@ -52,42 +52,33 @@ public final class TableCommands {
         return create(table, placement, shards, 0, idempotencyKey, by);
     }
 
-    /**
-     * @param versionFloor see {@link Order}. A table that is there cannot be given one, and is refused. A restore may
-     *     begin only when a repeat of this call shows a primary, as no write can then be below the floor
-     */
+    /** See {@link TableRequest}. */
     public CompletableFuture<Created> create(
             String table, String placement, int shards, long versionFloor, Optional<String> idempotencyKey, String by) {
-        return create(TableRef.named(table), placement, shards, versionFloor, idempotencyKey, by);
+        return create(TableRef.named(table), new TableRequest(placement, shards, "", versionFloor), idempotencyKey, by);
     }
 
     /** For one incarnation it creates nothing: it is refused unless that table is there. */
     public CompletableFuture<Created> create(
-            TableRef which,
-            String placement,
-            int shards,
-            long versionFloor,
-            Optional<String> idempotencyKey,
-            String by) {
+            TableRef which, TableRequest request, Optional<String> idempotencyKey, String by) {
         String table = which.name();
         String key = TableCommandQueue.digest("creation", idempotencyKey);
         return commandQueue.change(table, facts -> {
-            TableCommandQueue.checkShards(shards);
+            TableCommandQueue.checkShards(request.shards());
             if (which.incarnation().isPresent() && which.in(facts).isEmpty()) {
                 throw which.notFound();
             }
             return commandQueue
                     .findRepeated(
-                            facts, key, order -> order.target().orElseThrow().fits(placement, shards))
+                            facts, key, order -> request.isMetBy(order.target().orElseThrow()))
                     .thenCompose(earlier -> earlier.isPresent()
                             ? repeated(facts, earlier.get())
-                            : createOnce(facts, placement, shards, versionFloor, commandQueue.origin(by, key)));
+                            : createOnce(facts, request, commandQueue.origin(by, key)));
         });
     }
 
     /** A name that is used again asks every site for the key, as one may have found the earlier table. It needs them all anyway. */
-    private CompletableFuture<Created> createOnce(
-            TableFacts facts, String placement, int shards, long versionFloor, Order.Origin origin) {
+    private CompletableFuture<Created> createOnce(TableFacts facts, TableRequest request, Order.Origin origin) {
         String table = facts.table();
         String key = origin.idempotencyKey();
         boolean isThere = facts.current().isPresent();
@@ -98,15 +89,13 @@ public final class TableCommands {
                             .isPresent()) {
                         throw tableDeleted();
                     }
-                    if (versionFloor != 0 && isThere) {
+                    if (request.versionFloor() != 0 && isThere) {
                         throw new RequestRefused(
                                 RequestRefused.Kind.CONFLICT, "table-exists", "table " + table + " is there already");
                     }
                     // Only now, or a repeat would be refused once its placement has been removed.
-                    String fullName = commandQueue.resolve(placement);
-                    return isThere
-                            ? existing(facts, placement, shards, key)
-                            : begin(facts, fullName, shards, versionFloor, origin);
+                    String fullName = commandQueue.resolve(request.placement());
+                    return isThere ? existing(facts, request, key) : begin(facts, fullName, request, origin);
                 }));
     }
 
@@ -195,19 +184,21 @@ public final class TableCommands {
     }
 
     private CompletableFuture<Created> begin(
-            TableFacts facts, String placement, int shards, long versionFloor, Order.Origin origin) {
+            TableFacts facts, String placement, TableRequest request, Order.Origin origin) {
         OrderRank rank = OrderRank.of(nextIncarnation(facts), 1, OrderRank.newId(ports.loop()));
         Order order = new Order(
                 rank,
                 Order.Kind.CREATION,
                 Optional.empty(),
-                Optional.of(settings.placements().newStorage(rank, placement, shards)),
+                Optional.of(settings.placements()
+                        .newStorage(rank, placement, request.shards())
+                        .withSeparator(request.separator())),
                 Order.Terms.retaining(Duration.ZERO),
                 origin);
         // There is nothing to copy, but MIRRORING must be confirmed: a racing creation may already hold writes.
         Step first = Safeguard.CREATION_CONFIRMS_MIRRORING.holds() ? Step.MIRRORING : Step.PROMOTED;
         return commandQueue
-                .place(facts, order.withVersionFloor(versionFloor), first)
+                .place(facts, order.withVersionFloor(request.versionFloor()), first)
                 .thenCompose(statuses::ofTable)
                 .thenApply(it -> new Created(it, true));
     }
@@ -255,6 +246,7 @@ public final class TableCommands {
         if (TableRef.of(facts.table(), creation.rank().incarnation()).in(facts).isEmpty()) {
             throw tableDeleted();
         }
+        requireSeparator(facts, creation.order().target().orElseThrow().separator());
         return statuses.ofTable(facts)
                 .thenApply(
                         it -> new Created(creation.order().versionFloor() == 0 ? it : forRestore(it, creation), false));
@@ -284,14 +276,16 @@ public final class TableCommands {
         // The promotion may get here before a third site's confirmation.
         return bySite.stream().allMatch(Optional::isPresent)
                 ? table
-                : new TableStatus(table.table(), Optional.empty(), table.storages(), table.move(), false);
+                : new TableStatus(
+                        table.table(), Optional.empty(), table.storages(), table.move(), false, table.separator());
     }
 
-    private CompletableFuture<Created> existing(TableFacts facts, String placement, int shards, String key) {
+    private CompletableFuture<Created> existing(TableFacts facts, TableRequest request, String key) {
         TableIncarnation incarnation = facts.current().orElseThrow();
         Storage has =
                 incarnation.primary().or(incarnation.top().order()::target).orElseThrow();
-        if (!has.fits(placement, shards)) {
+        requireSeparator(facts, request.separator());
+        if (!request.isMetBy(has)) {
             throw new RequestRefused(
                     RequestRefused.Kind.CONFLICT,
                     "table-exists",
@@ -301,6 +295,17 @@ public final class TableCommands {
         return answers.fileFound(facts.table(), key, incarnation.number())
                 .thenCompose(filed -> statuses.ofTable(facts))
                 .thenApply(it -> new Created(it, false));
+    }
+
+    private static void requireSeparator(TableFacts facts, String separator) {
+        String has = facts.current().orElseThrow().separator();
+        if (!has.equals(separator)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "table-exists",
+                    "table %s is there with %s, which never changes"
+                            .formatted(facts.table(), has.isEmpty() ? "no key separator" : "the key separator " + has));
+        }
     }
 
     private CompletableFuture<Optional<TableStatus>> describeIfThere(String table) {

@@ -11,10 +11,12 @@ import java.util.Optional;
  * @param storages those not yet purged
  * @param move the latest
  * @param neverServed whether this site is sure to have acknowledged no write to it. The lack of a primary does not prove that
+ * @param separator empty unless its keys are ordered
  */
 public record TableStatus(
         TableRef table,
         Optional<Storage> primary,
         List<Storage> storages,
         Optional<MoveStatus> move,
-        boolean neverServed) {}
+        boolean neverServed,
+        String separator) {}

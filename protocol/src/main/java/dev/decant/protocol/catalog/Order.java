@@ -113,6 +113,11 @@ public record Order(
         return origin.idempotencyKey.startsWith(CANCEL_BY_BATCH);
     }
 
+    /** Whether its target hashes keys as that storage does. */
+    public boolean canShareRowsWith(Storage storage) {
+        return target.isEmpty() || target.get().separator().equals(storage.separator());
+    }
+
     public boolean targets(Storage storage) {
         return target.isPresent() && target.get().equals(storage);
     }

@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
 import java.util.List;
 import java.util.Optional;
@@ -16,5 +17,15 @@ public record TableView(int incarnation, List<Storage> live, long versionFloor) 
 
     public Optional<Storage> primary() {
         return live.stream().findFirst();
+    }
+
+    /** Empty unless the table's keys are ordered. All live storages have the same. */
+    public String separator() {
+        return live.isEmpty() ? "" : live.get(0).separator();
+    }
+
+    /** The key with the hash that it has in this table. A request is parsed before its table is known. */
+    public Key key(Key given) {
+        return separator().isEmpty() ? given : Key.of(given.text(), separator());
     }
 }

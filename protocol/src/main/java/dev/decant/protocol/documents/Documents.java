@@ -12,17 +12,16 @@ import dev.decant.protocol.lease.ViewCache;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.sites.SiteRegistry;
-import dev.decant.protocol.support.AdaptivePageSize;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +30,6 @@ import java.util.function.Function;
 
 /** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
 public final class Documents {
-    /** Bounds the work for one page of a scan, where most rows are deletion markers or most shards are empty. */
-    private static final int STORE_PAGES_PER_SCAN = 6;
 
     /** Leaves a key room for any number of later writes. Only a table that was made for greater versions takes them. */
     private static final long GREATEST_RESTORED_MICROS = Version.GREATEST_MICROS / 4;
@@ -46,7 +43,12 @@ public final class Documents {
     private static final Duration FAILS_NO_SOONER = Duration.ofMillis(100);
 
     /** A page, and the table that it came from, which is the only one that the scan may go on in. */
-    public record Scanned(TableRef table, RowPage page) {}
+    public record Scanned(TableRef table, KeySpan span, KeyPage page) {
+        /** What is left for later pages. */
+        public KeySpan rest() {
+            return span.beyond(page.end());
+        }
+    }
 
     /** The version of a write that has yet to be stored, and the one incarnation of the table that it is good for. */
     public record Reservation(TableRef table, Key key, Version version) {}
@@ -75,8 +77,19 @@ public final class Documents {
     /** Empty if there is no such document, or it has been deleted. */
     public CompletableFuture<Optional<Row>> get(TableRef table, Key key) {
         CompletableFuture<Optional<Row>> read =
-                guard.run(table, view -> serving(view).read(key));
+                guard.run(table, view -> serving(view).read(view.key(key)));
         return read.thenApply(found -> found.filter(row -> !row.isDeletion()));
+    }
+
+    /** Like {@link #get}, once this site has that write or one that overrules it. Otherwise it fails with {@link NotYet}. */
+    public CompletableFuture<Optional<Row>> getAtLeast(
+            TableRef table, Key key, DocumentVersion version, Duration wait, BooleanSupplier isWanted) {
+        return new AwaitedRead(
+                        ports.loop(),
+                        () -> guard.run(table, view -> serving(view).read(view.key(key))),
+                        version)
+                .within(wait, isWanted)
+                .thenApply(found -> found.filter(row -> !row.isDeletion()));
     }
 
     public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {
@@ -97,7 +110,7 @@ public final class Documents {
         return guard.run(
                 table,
                 Safeguard.CHECK_AFTER_VERSION_READ.holds(),
-                view -> nextVersion(view, key, afterMicros)
+                view -> nextVersion(view, view.key(key), afterMicros)
                         .thenApply(version ->
                                 new Reservation(TableRef.of(table.name(), view.incarnation()), key, version)));
     }
@@ -108,29 +121,43 @@ public final class Documents {
      * @param isWanted asked just before the row is sent, and again before each repeat. If not, the write is given up
      */
     public CompletableFuture<Version> put(Reservation reservation, byte[] document, BooleanSupplier isWanted) {
-        return store(reservation.table(), Row.document(reservation.key(), reservation.version(), document), isWanted);
+        return store(
+                reservation.table(),
+                view -> Row.document(view.key(reservation.key()), reservation.version(), document),
+                isWanted);
     }
 
     public CompletableFuture<Version> delete(Reservation reservation, BooleanSupplier isWanted) {
-        return store(reservation.table(), Row.deletion(reservation.key(), reservation.version()), isWanted);
+        return store(
+                reservation.table(),
+                view -> Row.deletion(view.key(reservation.key()), reservation.version()),
+                isWanted);
     }
 
     /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
     public CompletableFuture<Version> restore(TableRef table, Key key, Version version, byte[] document) {
         record Checked(TableRef table, Row row) {}
-        Row row = Row.restored(key, version, document, ports.loop().random().nextLong());
+        long salt = ports.loop().random().nextLong();
         return guard.run(
                         table,
-                        view -> checkRestore(view, row)
+                        view -> checkRestore(view, Row.restored(view.key(key), version, document, salt))
                                 .thenApply(it -> new Checked(TableRef.of(table.name(), view.incarnation()), it)))
-                .thenCompose(checked -> store(checked.table(), checked.row(), () -> true));
+                .thenCompose(checked -> store(checked.table(), view -> checked.row(), () -> true));
     }
 
-    /** The first documents of a range. The scan goes on at the page's end, on any server and in any later storage. */
-    public CompletableFuture<Scanned> scan(TableRef table, HashRange range, int limit) {
-        return guard.run(table, view -> scan(table.name(), view, range, limit))
+    /** The first documents with a prefix, in a table with ordered keys. It promises what a scan does. */
+    public CompletableFuture<Scanned> list(TableRef table, PrefixQuery query, int limit) {
+        return guard.run(table, view -> {
+            sites.requireNotRetired();
+            return scan(table.name(), view, query.spanIn(view), limit);
+        });
+    }
+
+    /** The first documents of a span. The scan goes on at the page's end, on any server and in any later storage. */
+    public CompletableFuture<Scanned> scan(TableRef table, KeySpan span, int limit) {
+        return guard.run(table, view -> scan(table.name(), view, span, limit))
                 .exceptionallyCompose(failure -> sites.isRetiredHere()
-                        ? scanWithoutLease(this::unready, table, range, limit)
+                        ? scanWithoutLease(this::unready, table, span, limit)
                                 .exceptionallyCompose(alsoFailed -> CompletableFuture.failedFuture(failure))
                         : CompletableFuture.failedFuture(failure));
     }
@@ -139,35 +166,34 @@ public final class Documents {
      * Like {@link #scan}, in a deleted table that is still retained: without an id, the latest such. It takes no cancel, so
      * it does without a mirror that does not answer, if that loses nothing.
      */
-    public CompletableFuture<Scanned> scanDeleted(TableRef table, HashRange range, int limit) {
+    public CompletableFuture<Scanned> scanDeleted(TableRef table, KeySpan span, int limit) {
         return asItLastWas(table).thenCompose(last -> {
             TableRef found = TableRef.of(table.name(), last.number());
             List<Storage> mirrors =
                     last.viewIn(sites.facts().site()).live().stream().skip(1).toList();
             // The mirrors are asked first, as a page that fails is tried several times.
-            return Async.map(mirrors, mirror -> ports.rows().scan(mirror, range, 1))
-                    .thenCompose(answered -> scanWithoutLease(this::retained, found, range, limit))
+            return Async.map(mirrors, mirror -> ports.rows().scan(mirror, span, 1))
+                    .thenCompose(answered -> scanWithoutLease(this::retained, found, span, limit))
                     .exceptionallyCompose(
                             failure -> !mirrors.isEmpty() && Async.cause(failure) instanceof Unavailable cause
-                                    ? scanWithoutMirrors(found, range, limit, cause)
+                                    ? scanWithoutMirrors(found, span, limit, cause)
                                     : CompletableFuture.failedFuture(failure));
         });
     }
 
     /** Like {@link #scanDeleted}, but it lacks any write that the primary has lost with its disks, and a mirror has not. */
-    public CompletableFuture<Scanned> scanDeletedPrimary(TableRef table, HashRange range, int limit) {
+    public CompletableFuture<Scanned> scanDeletedPrimary(TableRef table, KeySpan span, int limit) {
         return scanWithoutLease(
                 which -> retained(which)
                         .thenApply(view ->
                                 new TableView(view.incarnation(), view.live().subList(0, 1), view.versionFloor())),
                 table,
-                range,
+                span,
                 limit);
     }
 
     /** Every write went to the primary. Only a retired site's may have reached a mirror alone. */
-    private CompletableFuture<Scanned> scanWithoutMirrors(
-            TableRef table, HashRange range, int limit, Unavailable cause) {
+    private CompletableFuture<Scanned> scanWithoutMirrors(TableRef table, KeySpan span, int limit, Unavailable cause) {
         if (!sites.facts().retired().isEmpty()) {
             throw new Unavailable(
                     "a copy of the deleted table does not answer, and its retention waits for that. Its mirror may have writes"
@@ -175,13 +201,13 @@ public final class Documents {
                             + cause.getMessage() + ")",
                     cause);
         }
-        return scanDeletedPrimary(table, range, limit);
+        return scanDeletedPrimary(table, span, limit);
     }
 
     private CompletableFuture<Scanned> scanWithoutLease(
-            Function<TableRef, CompletableFuture<TableView>> look, TableRef table, HashRange range, int limit) {
+            Function<TableRef, CompletableFuture<TableView>> look, TableRef table, KeySpan span, int limit) {
         return look.apply(table)
-                .thenCompose(view -> scan(table.name(), view, range, limit)
+                .thenCompose(view -> scan(table.name(), view, span, limit)
                         // Nothing is purged before this site knows of the expiry, so a second look shows that the page
                         // is whole.
                         .thenCompose(scanned -> look.apply(scanned.table()).thenApply(after -> {
@@ -192,9 +218,10 @@ public final class Documents {
                         })));
     }
 
-    private CompletableFuture<Scanned> scan(String table, TableView view, HashRange range, int limit) {
-        return fill(live(view), range, limit)
-                .thenApply(page -> new Scanned(TableRef.of(table, view.incarnation()), page));
+    private CompletableFuture<Scanned> scan(String table, TableView view, KeySpan span, int limit) {
+        return new PageFiller(live(view), limits, span, limit)
+                .fill(ports.events())
+                .thenApply(page -> new Scanned(TableRef.of(table, view.incarnation()), span, page));
     }
 
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
@@ -241,11 +268,12 @@ public final class Documents {
         });
     }
 
-    private CompletableFuture<Version> store(TableRef table, Row row, BooleanSupplier isWanted) {
+    private CompletableFuture<Version> store(TableRef table, Function<TableView, Row> rowIn, BooleanSupplier isWanted) {
         boolean[] sent = {false};
         long began = ports.loop().nanos();
         return guard.run(table, view -> {
                     LiveSet live = serving(view);
+                    Row row = rowIn.apply(view);
                     if (!isWanted.getAsBoolean()) {
                         throw new Unavailable("the client hung up, so its write was given up");
                     }
@@ -266,39 +294,6 @@ public final class Documents {
                     return (waits ? Async.sleep(ports.loop(), Duration.ofNanos(left)) : Async.done())
                             .thenCompose(waited -> CompletableFuture.failedFuture(told));
                 });
-    }
-
-    private CompletableFuture<RowPage> fill(LiveSet live, HashRange range, int limit) {
-        AdaptivePageSize size = new AdaptivePageSize(limits, ports.events());
-        List<Row> documents = new ArrayList<>();
-        var scan = new Object() {
-            HashRange rest = range;
-            long bytes;
-            int pages;
-        };
-        return Async.repeatWhile(
-                        () -> !scan.rest.isEmpty()
-                                && documents.size() < limit
-                                && scan.bytes < limits.scanBytes()
-                                && scan.pages++ < STORE_PAGES_PER_SCAN,
-                        () -> size.read(rows -> live.scan(scan.rest, Math.min(rows, limit - documents.size() + 1)))
-                                .thenAccept(page -> {
-                                    page.rows().stream()
-                                            .filter(row -> !row.isDeletion())
-                                            .forEach(documents::add);
-                                    scan.bytes += page.bytes();
-                                    scan.rest = scan.rest.startingAt(page.end());
-                                }))
-                .thenApply(filled -> atMost(limit, new RowPage(documents, scan.rest.from())));
-    }
-
-    /** A page ends between two hashes, so the rows of its first hash stay together whatever the limit. */
-    private static RowPage atMost(int limit, RowPage page) {
-        if (page.rows().size() <= limit) {
-            return page;
-        }
-        long first = page.rows().get(0).key().hash();
-        return page.before(Math.max(first + 1, page.rows().get(limit).key().hash()));
     }
 
     /** A retired site may have served a table and lost the record that it is ready, which nothing there writes again. */

@@ -5,13 +5,14 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.CorruptRow;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,15 +63,32 @@ public final class LiveSet {
     }
 
     /** The storages share one order, so their pages merge up to where the shortest ends. */
-    public CompletableFuture<RowPage> scan(HashRange range, int limit) {
-        return Async.map(asked(), storage -> ports.rows().scan(storage, range, limit))
+    public CompletableFuture<KeyPage> scan(KeySpan span, int limit) {
+        return Async.map(asked(), storage -> ports.rows().scan(storage, span, limit))
                 .thenCompose(pages -> {
-                    long end = pages.stream().mapToLong(RowPage::end).min().orElseThrow();
+                    KeySpan shared = span.before(
+                            pages.stream().map(KeyPage::end).min(span.order()).orElseThrow());
                     return reconcile(pages.stream()
-                                    .map(page -> page.before(end).rows())
+                                    .map(page -> page.rows().stream()
+                                            .filter(row -> shared.contains(row.key()))
+                                            .sorted(Comparator.comparing(Row::key))
+                                            .toList())
                                     .toList())
-                            .thenApply(rows -> new RowPage(rows, end));
+                            .thenApply(rows -> new KeyPage(
+                                    rows.stream()
+                                            .sorted(Comparator.comparing(Row::key, span.order()))
+                                            .toList(),
+                                    shared.end()));
                 });
+    }
+
+    /** See {@link dev.decant.protocol.port.RowStore#readAll}. */
+    CompletableFuture<Optional<List<Row>>> readAll(List<Key> keys, long mostBytes) {
+        return Async.map(asked(), storage -> ports.rows().readAll(storage, keys, mostBytes))
+                .thenCompose(found -> found.contains(Optional.empty())
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : reconcile(found.stream().map(Optional::orElseThrow).toList())
+                                .thenApply(Optional::of));
     }
 
     CompletableFuture<?> write(Row row) {

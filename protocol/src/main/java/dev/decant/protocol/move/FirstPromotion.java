@@ -32,6 +32,9 @@ public record FirstPromotion(ProtocolLoop loop, ProcessIdentity settings, FactRe
             return Optional.empty();
         }
         return incarnation.orders().stream()
+                // Above a creation with another separator, the top order may be promoted without ever seeing this one.
+                .takeWhile(it -> it.order()
+                        .canShareRowsWith(incarnation.top().order().target().orElseThrow()))
                 .filter(it -> it.isFirstStorage(settings.sites())
                         && it.isConfirmedOutside(settings.site(), Step.COPIED, settings.sites()))
                 .findFirst();

@@ -1,9 +1,9 @@
 package dev.decant.protocol.port;
 
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import java.util.List;
 import java.util.Optional;
@@ -26,9 +26,17 @@ public interface RowStore {
     CompletableFuture<Void> write(Storage storage, List<Row> rows);
 
     /**
-     * The start of a range that is not empty, deletion markers included. The page is no snapshot. It always ends beyond
-     * the range's start, may be short or empty, and exceeds {@code limit} only to keep rows of one hash together. A page
-     * that is too large for the store fails, and the caller asks for less.
+     * The start of a span that is not empty, deletion markers included. The page is no snapshot. It always ends beyond
+     * the span's start, and may be short or empty. A page that is too large for the store fails, and the caller asks for less.
      */
-    CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit);
+    CompletableFuture<KeyPage> scan(Storage storage, KeySpan span, int limit);
+
+    /** Like a read of each of the keys, which ascend. It may give nothing at all if several rows together have more bytes than that. */
+    default CompletableFuture<Optional<List<Row>>> readAll(Storage storage, List<Key> keys, long mostBytes) {
+        List<CompletableFuture<Optional<Row>>> reads =
+                keys.stream().map(key -> read(storage, key)).toList();
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+                .thenApply(all -> Optional.of(
+                        reads.stream().flatMap(it -> it.join().stream()).toList()));
+    }
 }

@@ -17,9 +17,19 @@ public record Key(long hash, String text) implements Comparable<Key> {
         return new Key(digest(text.getBytes(UTF_8)) >>> (Long.SIZE - HASH_BITS), text);
     }
 
+    /** In a table with this separator, or with none if it is empty, only the text before the first separator is hashed. */
+    public static Key of(String text, String separator) {
+        int end = separator.isEmpty() ? -1 : text.indexOf(separator);
+        return end < 0 ? of(text) : new Key(of(text.substring(0, end)).hash, text);
+    }
+
     /** Sorts before every key that has this hash. */
     public static Key first(long hash) {
         return new Key(hash, "");
+    }
+
+    public boolean isFirst() {
+        return text.isEmpty();
     }
 
     public static long digest(byte[] bytes) {

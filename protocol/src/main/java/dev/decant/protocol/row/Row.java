@@ -283,6 +283,14 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return key.text().length() + Math.max(0, cell.length - HEADER_BYTES);
     }
 
+    public static long bytesOf(List<Row> rows) {
+        long bytes = 0;
+        for (Row row : rows) {
+            bytes += row.bytes();
+        }
+        return bytes;
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof Row row

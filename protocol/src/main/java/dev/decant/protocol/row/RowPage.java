@@ -13,10 +13,6 @@ public record RowPage(List<Row> rows, long end) {
     }
 
     public long bytes() {
-        long bytes = 0;
-        for (Row row : rows) {
-            bytes += row.bytes();
-        }
-        return bytes;
+        return Row.bytesOf(rows);
     }
 }

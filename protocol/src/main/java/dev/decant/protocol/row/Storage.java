@@ -12,8 +12,10 @@ import java.util.stream.IntStream;
  *     ({@link dev.decant.protocol.Safeguard#STORAGE_NAMES_RING})
  * @param runs the group of each shard, for good. It is never computed from a list of nodes, since two lists would give
  *     quorums that do not meet. Empty in an order of a release before 0.3.0
+ * @param separator empty, or where the {@linkplain Key#of(String, String) hashed part} of each key ends. Rows pass only between
+ *     storages that agree on it
  */
-public record Storage(String id, String placement, int shards, List<Run> runs) {
+public record Storage(String id, String placement, int shards, List<Run> runs, String separator) {
     public static final int MOST_RUNS = 1024;
 
     /** The shards from this one up to the next run's first, and the group of replicas that holds them. */
@@ -21,6 +23,10 @@ public record Storage(String id, String placement, int shards, List<Run> runs) {
 
     public Storage(String id, String placement, int shards) {
         this(id, placement, shards, List.of());
+    }
+
+    public Storage(String id, String placement, int shards, List<Run> runs) {
+        this(id, placement, shards, runs, "");
     }
 
     public Storage {
@@ -42,7 +48,11 @@ public record Storage(String id, String placement, int shards, List<Run> runs) {
                 .mapToObj(i ->
                         new Run(i * shards / count, groups.get(Math.floorMod((long) id.hashCode() + i, groups.size()))))
                 .toList();
-        return new Storage(id, placement, shards, dealt);
+        return new Storage(id, placement, shards, dealt, separator);
+    }
+
+    public Storage withSeparator(String other) {
+        return new Storage(id, placement, shards, runs, other);
     }
 
     /** The index of the run that holds the hash. */

@@ -3,7 +3,7 @@ package dev.decant.protocol.support;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
-import dev.decant.protocol.row.RowPage;
+import dev.decant.protocol.row.KeyPage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -35,11 +35,11 @@ public final class AdaptivePageSize {
         this.rows = limits.firstPageRows();
     }
 
-    public CompletableFuture<RowPage> read(IntFunction<CompletableFuture<RowPage>> scan) {
+    public CompletableFuture<KeyPage> read(IntFunction<CompletableFuture<KeyPage>> scan) {
         return read(scan, 1);
     }
 
-    private CompletableFuture<RowPage> read(IntFunction<CompletableFuture<RowPage>> scan, int attempt) {
+    private CompletableFuture<KeyPage> read(IntFunction<CompletableFuture<KeyPage>> scan, int attempt) {
         int asked = rows;
         return scan.apply(asked).thenApply(this::learn).exceptionallyCompose(failure -> {
             if (asked == 1) {
@@ -52,7 +52,7 @@ public final class AdaptivePageSize {
         });
     }
 
-    private RowPage learn(RowPage page) {
+    private KeyPage learn(KeyPage page) {
         int seen = page.rows().size();
         if (seen > 0) {
             long fit = limits.pageBytes() * seen / Math.max(1, page.bytes());

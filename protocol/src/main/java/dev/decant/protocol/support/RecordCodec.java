@@ -23,6 +23,9 @@ public final class RecordCodec {
     /** Goes up with any change to the fields of a record that a release has written. */
     public static final int VERSION = 2;
 
+    /** In place of a storage's shards, which are a power of two. */
+    private static final int SEPARATOR_FOLLOWS = 3;
+
     private RecordCodec() {}
 
     public static Out out() {
@@ -97,6 +100,9 @@ public final class RecordCodec {
         /** No storage has 0 shards, so a 0 in their place says that runs come first. */
         public Out storage(Storage value) {
             text(value.id()).text(value.placement());
+            if (!value.separator().isEmpty()) {
+                number(SEPARATOR_FOLLOWS).text(value.separator());
+            }
             if (!value.runs().isEmpty()) {
                 number(0)
                         .list(
@@ -174,11 +180,16 @@ public final class RecordCodec {
             String id = text();
             String placement = text();
             int shards = integer();
+            String separator = "";
+            if (shards == SEPARATOR_FOLLOWS) {
+                separator = text();
+                shards = integer();
+            }
             if (shards != 0) {
-                return new Storage(id, placement, shards);
+                return new Storage(id, placement, shards).withSeparator(separator);
             }
             List<Storage.Run> runs = list(each -> new Storage.Run(each.integer(), each.number()));
-            return new Storage(id, placement, integer(), runs);
+            return new Storage(id, placement, integer(), runs).withSeparator(separator);
         }
 
         public <T> List<T> list(Function<In, T> each) {

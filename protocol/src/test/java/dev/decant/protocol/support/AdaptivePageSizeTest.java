@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Version;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +37,7 @@ class AdaptivePageSizeTest {
                         failures++;
                         return CompletableFuture.failedFuture(new Unavailable("too large"));
                     }
-                    return CompletableFuture.completedFuture(new RowPage(Collections.nCopies(rows, ROW), 1));
+                    return CompletableFuture.completedFuture(new KeyPage(Collections.nCopies(rows, ROW), Key.first(1)));
                 })
                 .join()
                 .rows()

@@ -1,5 +1,6 @@
 package dev.decant.server.api;
 
+import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
@@ -16,6 +17,7 @@ import dev.decant.server.json.RawJson;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +27,14 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
     static final Problem NOT_FOUND = new Problem(404, "document-not-found", "the table has no document with this key");
 
     private static final String PATH = "/v1/tables/{table}/docs/{key+}";
+    private static final String AT_LEAST = "atLeast";
     private static final String RESERVATION = "reservation";
 
     @Override
     public void addTo(Routes routes) {
         routes.get(PATH, Role.READER, this::get)
-                .withQuery(InputValidation.TABLE_ID)
+                .withQuery(InputValidation.TABLE_ID, AT_LEAST, "wait")
+                .waitingWith(AT_LEAST)
                 .in(Lane.DOCUMENT);
         routes.put(PATH, Role.WRITER, this::put)
                 .withQuery(InputValidation.TABLE_ID, RESERVATION)
@@ -49,9 +53,26 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
     }
 
     private CompletableFuture<Reply> get(ApiCall call) {
-        return documents
-                .get(InputValidation.table(call), InputValidation.key(call.path("key")))
+        return read(call, InputValidation.table(call), InputValidation.key(call.path("key")))
                 .thenApply(row -> row.isPresent() ? found(call, row.get()) : NOT_FOUND.reply());
+    }
+
+    private CompletableFuture<Optional<Row>> read(ApiCall call, TableRef table, Key key) {
+        Optional<String> atLeast = call.query(AT_LEAST);
+        if (atLeast.isPresent()) {
+            return documents
+                    .getAtLeast(
+                            table,
+                            key,
+                            InputValidation.atLeast(atLeast.get()),
+                            InputValidation.waitOf(call, InputValidation.USUAL_WAIT),
+                            call.caller()::isConnected)
+                    .thenCompose(row -> call.confirmToken().thenApply(stillValid -> row));
+        }
+        if (call.query("wait").isPresent()) {
+            throw Problem.invalid("invalid-wait", "wait needs atLeast");
+        }
+        return documents.get(table, key);
     }
 
     private static Reply found(ApiCall call, Row row) {

@@ -2,7 +2,9 @@ package dev.decant.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.mover.config.Durations;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Version;
 import dev.decant.server.http.ApiCall;
@@ -23,6 +25,10 @@ final class InputValidation {
     static final String TABLE_ID = "tableId";
     static final Duration USUAL_RETAIN = Duration.ofHours(24);
 
+    static final Duration USUAL_WAIT = Duration.ofSeconds(1);
+
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+    private static final int SEPARATOR_BYTES = 16;
     private static final int LARGEST_PAGE = 1000;
     private static final int USUAL_PAGE = 100;
 
@@ -32,11 +38,26 @@ final class InputValidation {
     private InputValidation() {}
 
     static Key key(@Nullable String text) {
+        return Key.of(keyText("key", text));
+    }
+
+    /** @param what a key, or a prefix of keys */
+    static String keyText(String what, @Nullable String text) {
         // Half of a surrogate pair would be stored as "?", and so land on another client's key.
         if (text == null || text.isEmpty() || !isWellFormed(text) || text.getBytes(UTF_8).length > KEY_BYTES) {
-            throw Problem.invalid("invalid-key", "a key must be 1 to 1,024 bytes of well-formed UTF-8");
+            throw Problem.invalid(
+                    what.equals("key") ? "invalid-key" : "invalid-prefix",
+                    "a " + what + " must be 1 to 1,024 bytes of well-formed UTF-8");
         }
-        return Key.of(text);
+        return text;
+    }
+
+    /** Empty for none. */
+    static String separator(@Nullable String text) {
+        if (text != null && (text.isEmpty() || !isWellFormed(text) || text.getBytes(UTF_8).length > SEPARATOR_BYTES)) {
+            throw Problem.invalid("invalid-body", "keySeparator must be 1 to 16 bytes of well-formed UTF-8");
+        }
+        return text == null ? "" : text;
     }
 
     static RawJson document(@Nullable RawJson value) {
@@ -112,5 +133,20 @@ final class InputValidation {
 
     static int limit(ApiCall call) {
         return call.query("limit", 1, LARGEST_PAGE, USUAL_PAGE);
+    }
+
+    static DocumentVersion atLeast(String text) {
+        return DocumentVersion.parse(text)
+                .orElseThrow(() ->
+                        Problem.invalid("invalid-version", "give atLeast a version just as a write or a read gave it"));
+    }
+
+    static Duration waitOf(ApiCall call, Duration otherwise) {
+        Duration wait = orInvalid(
+                "invalid-wait", () -> call.query("wait").map(Durations::parse).orElse(otherwise));
+        if (wait.compareTo(LONGEST_WAIT) > 0) {
+            throw Problem.invalid("invalid-wait", "wait must be at most 30s");
+        }
+        return wait;
     }
 }

@@ -2,10 +2,11 @@ package dev.decant.server.api;
 
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.documents.PrefixQuery;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
@@ -14,11 +15,14 @@ import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
-/** Scans. A cursor is one table's range of hashes. It names no storage, so it is good on any server through any move. */
+/** Scans, and listings by prefix. A cursor is a place among one table's keys. It names no storage, so it is good on any server through any move. */
 public final class ScanRoutes implements RouteGroup {
+    private static final Pattern INCARNATION = Pattern.compile("[0-9]{1,9}");
+
     private final Documents documents;
 
     public ScanRoutes(Documents documents) {
@@ -36,6 +40,9 @@ public final class ScanRoutes implements RouteGroup {
                         "deleted",
                         "primaryOnly",
                         "exact",
+                        "prefix",
+                        "order",
+                        "after",
                         InputValidation.TABLE_ID)
                 .in(Lane.MANY_DOCUMENTS);
     }
@@ -45,25 +52,59 @@ public final class ScanRoutes implements RouteGroup {
         // Keeps each document's bytes. Off, since documents then come as strings, and not as JSON. Turn it on for a
         // backup. Not measured; journal 0252.
         boolean exact = InputValidation.flag(call, "exact");
+        if (call.query("prefix").isPresent()) {
+            return list(call, limit, exact);
+        }
+        refuse(call, List.of("order", "after"), "needs a prefix");
         Cursors cursors = new Cursors("docs of " + call.table());
         HashRange segment = segmentOf(call);
         TableRef asked = InputValidation.table(call);
-        Position start =
-                cursors.open(call).map(text -> Position.parse(asked, text)).orElse(new Position(asked, segment, ""));
+        Position start = cursors.open(call)
+                .map(text -> Position.parse(asked, text))
+                .orElse(new Position(asked, KeySpan.of(segment)));
         if (call.query("segments").isPresent() && !start.liesIn(segment)) {
             throw Problem.invalid("invalid-cursor", "pass a cursor with the segment and segments that it came from");
         }
-        return read(call, start, limit).thenApply(scanned -> {
-            RowPage page = scanned.page();
-            List<Row> rows = start.unseen(page);
-            List<Row> shown = rows.subList(0, Math.min(limit, rows.size()));
-            Position next = rows.size() > limit
-                    ? start.after(scanned.table(), shown.get(limit - 1).key())
-                    : new Position(scanned.table(), start.range().startingAt(page.end()), "");
-            DocumentJsonWriter answer =
-                    render(shown, exact, next.range().isEmpty() ? null : cursors.seal(next.toString()));
-            return Reply.ok(answer.take());
-        });
+        return read(call, start, limit)
+                .thenApply(scanned ->
+                        render(scanned, exact, cursors, new Position(scanned.table(), scanned.rest()).toString()));
+    }
+
+    /** Its cursor is good only with the same prefix and order, and outranks {@code after}, so that a client can just add it. */
+    private CompletableFuture<Reply> list(ApiCall call, int limit, boolean exact) {
+        refuse(call, List.of("segment", "segments", "deleted", "primaryOnly"), "does not go with a prefix");
+        String order = call.query("order").orElse("asc");
+        if (!order.equals("asc") && !order.equals("desc")) {
+            throw Problem.invalid("invalid-order", "order must be asc or desc");
+        }
+        PrefixQuery all = new PrefixQuery(
+                InputValidation.keyText("prefix", call.query("prefix").orElseThrow()), order.equals("desc"));
+        PrefixQuery first = call.query("after")
+                .map(key -> all.after(InputValidation.keyText("key", key)))
+                .orElse(all);
+        TableRef asked = InputValidation.table(call);
+        // Only its digest, as the cursor has a whole key already, and the request has the prefix.
+        Cursors cursors =
+                new Cursors(order + " " + Long.toHexString(Key.of(all.prefix()).hash()) + " of " + call.table());
+        Optional<Place> place = cursors.open(call).map(text -> Place.parse(asked, text));
+        return documents
+                .list(
+                        place.map(Place::table).orElse(asked),
+                        place.map(it -> all.from(it.cut())).orElse(first),
+                        limit)
+                .thenApply(scanned -> render(
+                        scanned,
+                        exact,
+                        cursors,
+                        new Place(scanned.table(), scanned.page().end().text()).toString()));
+    }
+
+    private static void refuse(ApiCall call, List<String> parameters, String why) {
+        for (String name : parameters) {
+            if (call.query(name).isPresent()) {
+                throw Problem.invalid("invalid-query", "remove \"" + name + "\": it " + why);
+            }
+        }
     }
 
     /** Whoever deleted a table took it from its readers, so only an operator sees what is retained. */
@@ -77,13 +118,13 @@ public final class ScanRoutes implements RouteGroup {
             if (primaryOnly) {
                 throw Problem.invalid("invalid-primaryOnly", "primaryOnly needs deleted=true");
             }
-            return documents.scan(at.table(), at.range(), limit);
+            return documents.scan(at.table(), at.span(), limit);
         }
 
         call.require(Role.OPERATOR);
         return primaryOnly
-                ? documents.scanDeletedPrimary(at.table(), at.range(), limit)
-                : documents.scanDeleted(at.table(), at.range(), limit);
+                ? documents.scanDeletedPrimary(at.table(), at.span(), limit)
+                : documents.scanDeleted(at.table(), at.span(), limit);
     }
 
     private static HashRange segmentOf(ApiCall call) {
@@ -91,26 +132,47 @@ public final class ScanRoutes implements RouteGroup {
         return HashRange.slice(call.query("segment", 0, segments - 1, 0), segments);
     }
 
-    private static DocumentJsonWriter render(List<Row> rows, boolean exact, @Nullable String cursor) {
+    private static Reply render(Documents.Scanned scanned, boolean exact, Cursors cursors, String next) {
         DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"docs\":[");
         String comma = "";
-        for (Row row : rows) {
+        for (Row row : scanned.page().rows()) {
             answer.add(comma).add("{\"key\":").addText(row.key().text()).add(",");
             (exact ? answer.addVersionAndText(row) : answer.addVersionAndDocument(row)).add("}");
             comma = ",";
         }
-        return answer.add("],\"cursor\":").addText(cursor).add("}");
+        String cursor = scanned.rest().isEmpty() ? null : cursors.seal(next);
+        return Reply.ok(answer.add("],\"cursor\":").addText(cursor).add("}").take());
     }
 
-    /** What is left to scan. {@code lastKey} is empty, unless a page had to end among keys of one hash. */
-    record Position(TableRef table, HashRange range, String lastKey) {
+    /** Where a listing by prefix goes on. */
+    record Place(TableRef table, String cut) {
+        static Place parse(TableRef asked, String text) {
+            String[] parts = text.split(" ", 2);
+            if (parts.length < 2
+                    || !INCARNATION.matcher(parts[0]).matches()
+                    || !asked.allows(Integer.parseInt(parts[0]))) {
+                throw Cursors.refusal();
+            }
+            return new Place(TableRef.of(asked.name(), Integer.parseInt(parts[0])), parts[1]);
+        }
+
+        @Override
+        public String toString() {
+            return table.incarnation().orElseThrow() + " " + cut;
+        }
+    }
+
+    /** What is left to scan. */
+    record Position(TableRef table, KeySpan span) {
         static Position parse(TableRef asked, String text) {
             try {
                 String[] parts = text.split(" ", 4);
                 int incarnation = Integer.parseInt(parts[0], 16);
                 HashRange range = new HashRange(Long.parseLong(parts[1], 16), Long.parseLong(parts[2], 16));
                 if (!range.isEmpty() && asked.allows(incarnation)) {
-                    return new Position(TableRef.of(asked.name(), incarnation), range, parts[3]);
+                    return new Position(
+                            TableRef.of(asked.name(), incarnation),
+                            KeySpan.of(range).beyond(new Key(range.from(), parts[3])));
                 }
             } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
                 throw Cursors.refusal();
@@ -119,23 +181,17 @@ public final class ScanRoutes implements RouteGroup {
         }
 
         boolean liesIn(HashRange segment) {
-            return segment.contains(range.from()) && range.to() == segment.to();
-        }
-
-        List<Row> unseen(RowPage page) {
-            Key last = new Key(range.from(), lastKey);
-            return page.rows().stream()
-                    .filter(row -> row.key().compareTo(last) > 0)
-                    .toList();
-        }
-
-        Position after(TableRef scanned, Key key) {
-            return new Position(scanned, range.startingAt(key.hash()), key.text());
+            return segment.contains(span.from().hash()) && span.to().hash() == segment.to();
         }
 
         @Override
         public String toString() {
-            return "%x %x %x %s".formatted(table.incarnation().orElseThrow(), range.from(), range.to(), lastKey);
+            return "%x %x %x %s"
+                    .formatted(
+                            table.incarnation().orElseThrow(),
+                            span.from().hash(),
+                            span.to().hash(),
+                            span.from().text());
         }
     }
 }

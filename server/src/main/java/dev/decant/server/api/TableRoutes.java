@@ -2,6 +2,7 @@ package dev.decant.server.api;
 
 import dev.decant.mover.config.Durations;
 import dev.decant.operations.tables.TableCommands;
+import dev.decant.operations.tables.TableRequest;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.row.Storage;
@@ -23,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 public record TableRoutes(TableCommands tables) implements RouteGroup {
     private static final TablePrefixFilter LISTING = new TablePrefixFilter("tables");
 
-    record Shape(String placement, Integer shards, @Nullable String versionFloor) {
+    record Shape(
+            String placement,
+            Integer shards,
+            @Nullable String keySeparator,
+            @Nullable String versionFloor) {
         Shape {
             if (placement == null || shards == null) {
                 throw new IllegalArgumentException("give both \"placement\" and \"shards\"");
@@ -37,7 +42,8 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
             @Nullable Storage primary,
             List<Storage> storages,
             @Nullable MoveJson move,
-            boolean neverServed) {
+            boolean neverServed,
+            @Nullable String keySeparator) {
         static TableJson of(TableStatus table, Grant reader) {
             MoveJson move = table.move().map(it -> MoveJson.of(it, reader)).orElse(null);
             return new TableJson(
@@ -46,7 +52,8 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
                     table.primary().orElse(null),
                     table.storages(),
                     move,
-                    table.neverServed());
+                    table.neverServed(),
+                    table.separator().isEmpty() ? null : table.separator());
         }
     }
 
@@ -94,11 +101,14 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
         Shape shape = call.body(Shape.class);
         return tables.create(
                         InputValidation.table(call.table(), call.query("id")),
-                        shape.placement(),
-                        shape.shards(),
-                        shape.versionFloor() == null
-                                ? 0
-                                : InputValidation.version(shape.versionFloor()).micros(),
+                        new TableRequest(
+                                shape.placement(),
+                                shape.shards(),
+                                InputValidation.separator(shape.keySeparator()),
+                                shape.versionFloor() == null
+                                        ? 0
+                                        : InputValidation.version(shape.versionFloor())
+                                                .micros()),
                         call.idempotencyKey(),
                         call.grant().actor())
                 .thenApply(created ->

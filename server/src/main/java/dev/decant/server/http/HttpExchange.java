@@ -108,7 +108,7 @@ final class HttpExchange {
             connection.showedAGoodToken();
             table = listener.authorizer().authorize(grant, this);
             route.requireRoomFor(length, target);
-            return share.enter(grant, route.lane(), length)
+            return share.enter(grant, route.laneOf(target), length)
                     .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
         });
     }
@@ -280,7 +280,7 @@ final class HttpExchange {
         enter(Phase.SENDING);
         write(reply).addListener(write -> {
             share.release();
-            listener.answered(route, reply.status(), listener.now() - beganAt);
+            listener.answered(route, share.mayHaveWaited(), reply.status(), listener.now() - beganAt);
             connection.exchangeEnded(keepAlive && write.isSuccess());
         });
     }

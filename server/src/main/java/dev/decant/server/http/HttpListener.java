@@ -268,9 +268,9 @@ public final class HttpListener {
         traffic.countOp(status);
     }
 
-    void answered(Route route, int status, long nanos) {
+    void answered(Route route, boolean mayHaveWaited, int status, long nanos) {
         traffic.count(route.method().name(), route.pattern(), status, nanos);
-        if (route.lane() == Route.Lane.DOCUMENT) {
+        if (route.lane() == Route.Lane.DOCUMENT && !mayHaveWaited) {
             traffic.sample(route.method().equals(HttpMethod.GET), nanos);
         }
     }

@@ -18,6 +18,7 @@ final class RequestAdmission {
     static final int SMALL_BYTES = 8 << 10;
 
     private static final int CONTROL_CALLS = 512;
+    private static final int WAITING_CALLS = 2048;
 
     /** Each reads up to a thousand tables or lines at once. */
     private static final int LISTINGS = 8;
@@ -33,6 +34,7 @@ final class RequestAdmission {
     private final ResourceBudget listings;
     private final ResourceBudget documents;
     private final ResourceBudget scansAndBatches;
+    private final ResourceBudget waiting;
     private final ResourceBudget bodies;
     private final ResourceBudget answers;
     private final ResourceBudget pages;
@@ -45,6 +47,7 @@ final class RequestAdmission {
         listings = new ResourceBudget(loop, "listings", LISTINGS, LONG_WAIT);
         documents = new ResourceBudget(loop, "calls on documents", MOST_DOCUMENT_CALLS, SHORT_WAIT);
         scansAndBatches = new ResourceBudget(loop, "scans and batches", scansAndBatches(heapBytes), LONG_WAIT);
+        waiting = new ResourceBudget(loop, "calls that wait for a write", WAITING_CALLS, SHORT_WAIT);
         bodies = new ResourceBudget(loop, "large requests", bytes, LONG_WAIT);
         answers = new ResourceBudget(loop, ANSWERS, 2 * bytes, Duration.ZERO);
         pages = new ResourceBudget(loop, ANSWERS, bytes / 8, Duration.ZERO);
@@ -90,6 +93,7 @@ final class RequestAdmission {
                         case LISTING -> listings;
                         case DOCUMENT -> documents;
                         case MANY_DOCUMENTS -> scansAndBatches;
+                        case WAITING -> waiting;
                     };
             return wanted.take(token, 1).thenCompose(turn -> {
                 lane = wanted;
@@ -126,6 +130,10 @@ final class RequestAdmission {
             if (lane == documents) {
                 judge(nanos);
             }
+        }
+
+        boolean mayHaveWaited() {
+            return lane == waiting;
         }
 
         void release() {

@@ -24,7 +24,9 @@ public final class Route {
         CONTROL,
         LISTING,
         DOCUMENT,
-        MANY_DOCUMENTS
+        MANY_DOCUMENTS,
+        /** Calls that may wait for a write. They hold next to nothing meanwhile, and their time says nothing about storage. */
+        WAITING
     }
 
     private final HttpMethod method;
@@ -39,6 +41,7 @@ public final class Route {
     private int extraBytes;
     private boolean checksPrefixItself;
     private Lane lane = Lane.CONTROL;
+    private String waitsWith = "";
     private List<String> queryParameters = List.of();
     private boolean takesBody;
     private boolean actsOnEveryRepeat;
@@ -93,6 +96,16 @@ public final class Route {
     public Route in(Lane other) {
         lane = other;
         return this;
+    }
+
+    /** A request with this query parameter goes in the lane of those that wait. */
+    public Route waitingWith(String parameter) {
+        waitsWith = parameter;
+        return this;
+    }
+
+    Lane laneOf(RequestTarget target) {
+        return !waitsWith.isEmpty() && target.parameter(waitsWith).isPresent() ? Lane.WAITING : lane;
     }
 
     public HttpMethod method() {

@@ -8,11 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
-import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
-import dev.decant.protocol.row.Version;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.server.api.ScanRoutes.Position;
 import dev.decant.server.http.Problem;
 import java.io.IOException;
@@ -115,7 +112,7 @@ class InputValidationTest {
 
     @Property
     void aDamagedCursorIsRefused(@ForAll @IntRange(max = 100) int at, @ForAll char damage) {
-        char[] cursor = CURSORS.seal(new Position(TABLE, HashRange.slice(3, 7), "a key").toString())
+        char[] cursor = CURSORS.seal(new Position(TABLE, new KeySpan(new Key(5, "a key"), Key.first(7))).toString())
                 .toCharArray();
         if (cursor[at % cursor.length] != damage) {
             cursor[at % cursor.length] = damage;
@@ -127,7 +124,7 @@ class InputValidationTest {
     void aForgedCursorIsAPositionOrARefusal(@ForAll String forged) {
         try {
             assertThat(Position.parse(TABLE, CURSORS.open(CURSORS.seal(forged)))
-                            .range()
+                            .span()
                             .isEmpty())
                     .isFalse();
         } catch (Problem problem) {
@@ -143,14 +140,10 @@ class InputValidationTest {
 
     @Test
     void aPageCanEndBetweenKeysOfOneHash() {
-        Row first = Row.deletion(new Key(5, "a b"), new Version(1, 1));
-        Row second = Row.deletion(new Key(5, "c"), new Version(1, 1));
-        RowPage page = new RowPage(List.of(first, second), 6);
-        Position start = new Position(TABLE, HashRange.ALL.startingAt(5), "");
+        Position rest = new Position(TABLE, KeySpan.ALL.beyond(KeySpan.ALL.cutAfter(new Key(5, "a b"))));
 
-        assertThat(start.unseen(page)).containsExactly(first, second);
-        assertThat(Position.parse(TABLE, start.after(TABLE, first.key()).toString())
-                        .unseen(page))
-                .containsExactly(second);
+        assertThat(Position.parse(TABLE, rest.toString())).isEqualTo(rest);
+        assertThat(rest.span().contains(new Key(5, "a b"))).isFalse();
+        assertThat(rest.span().contains(new Key(5, "c"))).isTrue();
     }
 }

@@ -7,10 +7,13 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
-import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.documents.NotYet;
+import dev.decant.protocol.documents.PrefixQuery;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
@@ -106,20 +109,49 @@ public final class Client {
                 (row, incarnation) -> get.history.read(get.start, incarnation, key, row));
     }
 
-    public CompletableFuture<RowPage> scan(
-            SimulatedProcess<ServerRole> server, String table, HashRange range, int limit) {
-        Request scan =
-                new Request(server, table, invariantChecker.history(table).start(server.site()), "scan");
-        return scan.send(
+    /** It may be told that the version is not there yet, even where nothing else may fail. */
+    public CompletableFuture<Optional<Row>> getAtLeast(
+            SimulatedProcess<ServerRole> server, String table, Key key, Version version, Duration wait) {
+        Request get = new Request(
+                server,
+                table,
+                invariantChecker.history(table).start(server.site()),
+                "get " + key.text() + " at least " + version);
+        return get.send(
                 role -> role.documents()
-                        .scan(TableRef.named(table), range, limit)
-                        .thenApply(Documents.Scanned::page),
-                (page, incarnation) -> scan.history.scanned(scan.start, incarnation, range, page));
+                        .getAtLeast(TableRef.named(table), key, DocumentVersion.of(version), wait, () -> true),
+                (row, incarnation) -> get.history.readAtLeast(get.start, incarnation, key, version, row));
+    }
+
+    public CompletableFuture<KeyPage> scan(SimulatedProcess<ServerRole> server, String table, KeySpan span, int limit) {
+        return page(server, table, "scan", limit, role -> role.documents().scan(TableRef.named(table), span, limit))
+                .thenApply(Documents.Scanned::page);
+    }
+
+    public CompletableFuture<Documents.Scanned> list(
+            SimulatedProcess<ServerRole> server, String table, PrefixQuery query, int limit) {
+        return page(server, table, query, limit, role -> role.documents().list(TableRef.named(table), query, limit));
+    }
+
+    private CompletableFuture<Documents.Scanned> page(
+            SimulatedProcess<ServerRole> server,
+            String table,
+            Object what,
+            int limit,
+            Function<ServerRole, CompletableFuture<Documents.Scanned>> call) {
+        Request scan =
+                new Request(server, table, invariantChecker.history(table).start(server.site()), what);
+        return scan.send(call, (scanned, incarnation) -> {
+            if (scanned.page().rows().size() > limit) {
+                throw new Violation("scan", "a page of %s has more than %d rows", table, limit);
+            }
+            scan.history.scanned(scan.start, incarnation, scanned.span(), scanned.page());
+        });
     }
 
     /** A page of a deleted table. It may be refused, as the table may have expired, but it may not be wrong. */
-    private CompletableFuture<RowPage> export(
-            SimulatedProcess<ServerRole> server, TableRef table, HashRange range, int limit) {
+    private CompletableFuture<KeyPage> export(
+            SimulatedProcess<ServerRole> server, TableRef table, KeySpan range, int limit) {
         History history = invariantChecker.history(table.name());
         History.Start start = history.start(server.site());
         return server.ask(role -> role.documents().scanDeleted(table, range, limit))
@@ -147,14 +179,14 @@ public final class Client {
                 .thenApply(Documents.Scanned::page));
     }
 
-    private static CompletableFuture<List<Row>> allPages(Function<HashRange, CompletableFuture<RowPage>> pages) {
+    private static CompletableFuture<List<Row>> allPages(Function<KeySpan, CompletableFuture<KeyPage>> pages) {
         List<Row> rows = new ArrayList<>();
-        HashRange[] rest = {HashRange.ALL};
+        KeySpan[] rest = {KeySpan.ALL};
         return Async.repeatWhile(
                         () -> !rest[0].isEmpty(),
                         () -> pages.apply(rest[0]).thenAccept(page -> {
                             rows.addAll(page.rows());
-                            rest[0] = rest[0].startingAt(page.end());
+                            rest[0] = rest[0].beyond(page.end());
                         }))
                 .thenApply(ended -> rows);
     }
@@ -253,7 +285,7 @@ public final class Client {
                     failure.getMessage(), TableRef.named(table).notReady().getMessage());
             if (failure instanceof RequestRefused || (isNotReady && !mayFail)) {
                 history.notFound(start);
-            } else if (!mayFail && !history.mayMeetDeletion(start)) {
+            } else if (!mayFail && !(failure instanceof NotYet) && !history.mayMeetDeletion(start)) {
                 throw new Violation(
                         "availability",
                         "at %s, %s",

@@ -69,6 +69,17 @@ final class ByteTree {
         scan(root, from, to, visitor);
     }
 
+    void scanDown(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        scanDown(below(from(root, from), to), visitor);
+    }
+
+    private static boolean scanDown(@Nullable Node node, BiPredicate<byte[], byte[]> visitor) {
+        return node == null
+                || (scanDown(node.right, visitor)
+                        && visitor.test(node.key, node.value)
+                        && scanDown(node.left, visitor));
+    }
+
     /** A bound is null once all keys below the node are known to be within it. */
     private static boolean scan(
             @Nullable Node node, byte @Nullable [] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {

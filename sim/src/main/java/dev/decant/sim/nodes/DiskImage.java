@@ -90,6 +90,11 @@ public record DiskImage(ByteTree rows, ByteTree log, ByteTree state, long syncs)
     }
 
     @Override
+    public void scanDown(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        tree(column).scanDown(from, to, visitor);
+    }
+
+    @Override
     public void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
         tree(column).scan(from, to, visitor);
     }

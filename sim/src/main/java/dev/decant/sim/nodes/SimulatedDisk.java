@@ -256,6 +256,11 @@ final class SimulatedDisk implements Disk {
         }
 
         @Override
+        public void scanDown(Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+            open().scanDown(column, from, to, visitor);
+        }
+
+        @Override
         public void close() {
             image = null;
         }

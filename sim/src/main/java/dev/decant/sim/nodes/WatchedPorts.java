@@ -7,10 +7,10 @@ import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Machine;
@@ -94,8 +94,13 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     }
 
     @Override
-    public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
-        return play(Verb.SCAN, storage, () -> real.rows().scan(storage, range, limit));
+    public CompletableFuture<KeyPage> scan(Storage storage, KeySpan span, int limit) {
+        return play(Verb.SCAN, storage, () -> real.rows().scan(storage, span, limit));
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<Row>>> readAll(Storage storage, List<Key> keys, long mostBytes) {
+        return play(Verb.SCAN, storage, () -> real.rows().readAll(storage, keys, mostBytes));
     }
 
     private CompletableFuture<Void> change(Call call, Supplier<CompletableFuture<Void>> make) {

@@ -8,13 +8,17 @@ import dev.decant.mover.config.Placement;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
+import dev.decant.operations.tables.TableRequest;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.NotYet;
+import dev.decant.protocol.documents.PrefixQuery;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
@@ -36,6 +40,7 @@ final class Requests {
             "get",
             "delete",
             "scan",
+            "list",
             "create",
             "drop",
             "table",
@@ -58,6 +63,7 @@ final class Requests {
 
     private final StoryWorld stage;
     private final Map<String, String> moveIds = new HashMap<>();
+    private Version lastVersion = new Version(1, 0);
 
     Requests(StoryWorld stage) {
         this.stage = stage;
@@ -75,13 +81,18 @@ final class Requests {
 
     private CompletableFuture<String> send(StoryCommand words, SimulatedProcess<ServerRole> server) {
         return switch (words.verb()) {
-            case "put" -> ok(write(words, server, words.word(2)));
-            case "delete" -> ok(write(words, server, null));
+            case "put" -> ok(write(words, server, words.word(2)).thenAccept(version -> lastVersion = version));
+            case "delete" -> ok(write(words, server, null).thenAccept(version -> lastVersion = version));
             case "get" ->
-                stage.client()
-                        .get(server, TABLE, Key.of(words.word(1)))
+                read(words, server)
                         .thenApply(row -> row.map(Requests::documentOf).orElse("not found"));
             case "scan" -> stage.client().scanAll(server, TABLE).thenApply(Requests::listing);
+            case "list" ->
+                stage.client()
+                        .list(server, TABLE, new PrefixQuery(words.word(1), words.has("desc")), 100)
+                        .thenApply(listed -> listed.page().rows().stream()
+                                .map(row -> row.key().text())
+                                .collect(Collectors.joining(" ")));
             case "export" ->
                 (words.has("primary-only")
                                 ? stage.client().exportPrimary(server, tableIn(words))
@@ -94,10 +105,23 @@ final class Requests {
         };
     }
 
+    /** A key has a slash only in a story whose table has that separator. */
+    private static Key keyIn(StoryCommand words) {
+        return Key.of(words.word(1), "/");
+    }
+
+    /** With "at-least TIME", it waits so long for the last write that was acknowledged. */
+    private CompletableFuture<Optional<Row>> read(StoryCommand words, SimulatedProcess<ServerRole> server) {
+        return words.has("at-least")
+                ? stage.client()
+                        .getAtLeast(server, TABLE, keyIn(words), lastVersion, words.duration("at-least", Duration.ZERO))
+                : stage.client().get(server, TABLE, keyIn(words));
+    }
+
     /** With "first-at SERVER", the client has given up on a try there. */
-    private CompletableFuture<?> write(
+    private CompletableFuture<Version> write(
             StoryCommand words, SimulatedProcess<ServerRole> server, @Nullable String document) {
-        Key key = Key.of(words.word(1));
+        Key key = keyIn(words);
         if (words.has("first-at")) {
             SimulatedProcess<ServerRole> first = StoryWorld.matching(
                             words.after("first-at"), stage.deployment().servers())
@@ -115,9 +139,12 @@ final class Requests {
             case "create" ->
                 ok(role.tables()
                         .create(
-                                words.option("named").orElse(TABLE),
-                                placementIn(words),
-                                shardsIn(words),
+                                TableRef.named(words.option("named").orElse(TABLE)),
+                                new TableRequest(
+                                        placementIn(words),
+                                        shardsIn(words),
+                                        words.option("separator").orElse(""),
+                                        0),
                                 words.option("key"),
                                 BY));
             case "hold-site" -> ok(role.background().hold(StoryCommand.duration(words.word(1))));
@@ -210,6 +237,9 @@ final class Requests {
         Throwable cause = Async.cause(failure);
         if (cause instanceof RequestRefused refusal) {
             return "refused: " + refusal.code();
+        }
+        if (cause instanceof NotYet) {
+            return "not yet";
         }
         return cause instanceof CorruptRow ? "failed: bad checksum" : "failed: outcome unknown";
     }

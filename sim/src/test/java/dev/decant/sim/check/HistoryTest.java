@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Version;
 import java.util.List;
 import java.util.Optional;
@@ -126,11 +127,11 @@ class HistoryTest {
     @Test
     void aScanHasEachKeyThatItCoversOnce() {
         Row row = acknowledge(EAST, 1);
-        scan(new RowPage(List.of(), KEY.hash()));
-        expect("P2", () -> scan(new RowPage(List.of(), KEY.hash() + 1)));
-        expect("scan", () -> scan(new RowPage(List.of(row, row), HashRange.ALL.to())));
-        expect("scan", () -> scan(new RowPage(List.of(row), KEY.hash())));
-        expect("scan", () -> scan(new RowPage(List.of(), 0)));
+        scan(new KeyPage(List.of(), Key.first(KEY.hash())));
+        expect("P2", () -> scan(new KeyPage(List.of(), Key.first(KEY.hash() + 1))));
+        expect("scan", () -> scan(new KeyPage(List.of(row, row), Key.first(HashRange.ALL.to()))));
+        expect("scan", () -> scan(new KeyPage(List.of(row), Key.first(KEY.hash()))));
+        expect("scan", () -> scan(new KeyPage(List.of(), Key.first(0))));
     }
 
     @Test
@@ -151,8 +152,8 @@ class HistoryTest {
         history.read(history.start(site), INCARNATION, KEY, Optional.ofNullable(row));
     }
 
-    private void scan(RowPage page) {
-        history.scanned(history.start(EAST), INCARNATION, HashRange.ALL, page);
+    private void scan(KeyPage page) {
+        history.scanned(history.start(EAST), INCARNATION, KeySpan.ALL, page);
     }
 
     private static Row row(int number) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.Range;
@@ -25,26 +26,50 @@ import org.rocksdb.Status;
 record KeyRange(Column column, byte[] from, byte[] to) {
     private static final long SAMPLE_BYTES = 1 << 20;
 
+    /** A row's storage, its kind and its hash. */
+    private static final int BYTES_UP_TO_KEY = 25;
+
     boolean isEmpty() {
         return Arrays.compareUnsigned(from, to) >= 0;
     }
 
-    /** Of the snapshot, or else of the present. The rows of tables are only passed through, and stay out of the cache. */
+    /** Of the snapshot, or else of the present. */
     void scan(Database database, @Nullable Snapshot snapshot, BiPredicate<byte[], byte[]> visitor) {
+        visit(database, snapshot, rows -> rows.seek(from), RocksIterator::next, visitor);
+    }
+
+    void scanDown(Database database, Snapshot snapshot, BiPredicate<byte[], byte[]> visitor) {
+        visit(database, snapshot, RocksIterator::seekToLast, RocksIterator::prev, visitor);
+    }
+
+    /** The rows of tables are only passed through, but for those of one hash, which clients list again and again. */
+    private boolean isWorthCaching(Database database) {
+        return column != Column.ROWS
+                || database.profile() == DiskProfile.CATALOG
+                || Arrays.mismatch(from, to) >= BYTES_UP_TO_KEY;
+    }
+
+    private void visit(
+            Database database,
+            @Nullable Snapshot snapshot,
+            Consumer<RocksIterator> begin,
+            Consumer<RocksIterator> step,
+            BiPredicate<byte[], byte[]> visitor) {
         if (isEmpty()) {
             database.requireUsable();
             return;
         }
         database.read(rocks -> {
-            try (Slice end = new Slice(to);
+            try (Slice start = new Slice(from);
+                    Slice end = new Slice(to);
                     ReadOptions options = new ReadOptions();
                     RocksIterator rows = rocks.newIterator(
                             database.handle(column),
                             options.setSnapshot(snapshot)
                                     .setIterateUpperBound(end)
-                                    .setFillCache(
-                                            column != Column.ROWS || database.profile() == DiskProfile.CATALOG))) {
-                for (rows.seek(from); rows.isValid() && visitor.test(rows.key(), rows.value()); rows.next()) {
+                                    .setIterateLowerBound(start)
+                                    .setFillCache(isWorthCaching(database)))) {
+                for (begin.accept(rows); rows.isValid() && visitor.test(rows.key(), rows.value()); step.accept(rows)) {
                     database.requireUsable();
                 }
                 // An iterator that meets a damaged block just ends.

@@ -38,6 +38,16 @@ final class RocksSnapshot implements DiskSnapshot {
     }
 
     @Override
+    public void scanDown(Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        enter();
+        try {
+            new KeyRange(column, from, to).scanDown(database, snapshot, visitor);
+        } finally {
+            leave();
+        }
+    }
+
+    @Override
     public void scan(Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
         enter();
         try {

@@ -1,6 +1,7 @@
 package dev.decant.store.call;
 
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.store.call.Call.Callee;
@@ -49,19 +50,45 @@ public final class ReplicaCalls {
         }
     }
 
-    /** At most {@code limit} rows, from the key {@code from} up to, and without, the hash {@code to}. */
+    /**
+     * At most {@code limit} rows of a span.
+     *
+     * @param to the hash of the span's upper end
+     * @param toText that end's text
+     */
     public record Scan(
             @Tag(1) Shard shard,
             @Tag(2) Key from,
             @Tag(3) long to,
             @Tag(4) int limit,
-            @Tag(5) boolean headsOnly) {}
+            @Tag(5) boolean headsOnly,
+            @Tag(6) String toText,
+            @Tag(7) boolean descending) {
+        public Scan(Shard shard, Key from, long to, int limit, boolean headsOnly) {
+            this(shard, from, to, limit, headsOnly, "", false);
+        }
+
+        public Scan(Shard shard, KeySpan span, int limit, boolean headsOnly) {
+            this(
+                    shard,
+                    span.from(),
+                    span.to().hash(),
+                    limit,
+                    headsOnly,
+                    span.to().text(),
+                    span.descending());
+        }
+
+        public KeySpan span() {
+            return new KeySpan(from, new Key(Math.max(0, to), toText), descending);
+        }
+    }
 
     /**
      * Either rows or heads, in key order, deletion markers included.
      *
      * @param next the first key that it says nothing of, if it ended early. That is beyond the first that was asked for,
-     *     unless that one is too large
+     *     unless that one is too large. A scan that descends gives its last key instead, so either is a {@linkplain KeySpan cut}
      * @param tooLargeBytes the size of the next row, if that is more than was asked for
      */
     public record Found(

@@ -10,6 +10,9 @@ public interface DiskSnapshot extends AutoCloseable {
     /** Shows the visitor each key and value from {@code from} up to, and without, {@code to}, while it returns true. */
     void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
 
+    /** The same keys, the greatest first. */
+    void scanDown(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
+
     @Override
     void close();
 }

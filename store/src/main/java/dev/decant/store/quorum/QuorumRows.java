@@ -3,11 +3,11 @@ package dev.decant.store.quorum;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
@@ -134,41 +134,59 @@ public final class QuorumRows {
                 .thenAccept(quorum -> {});
     }
 
-    /** The start of a range that is not empty, as {@link RowStore#scan} describes it. */
-    public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
-        Shard shard = Shard.of(storage, range.from());
-        return scan(
-                shard,
-                Key.first(range.from()),
-                Math.min(range.to(), shard.range().to()),
-                limit,
-                new ArrayList<>());
-    }
-
-    private CompletableFuture<RowPage> scan(Shard shard, Key from, long to, int limit, List<Row> rows) {
+    /** See {@link RowStore#scan}. A span that descends must lie in one shard. */
+    public CompletableFuture<KeyPage> scan(Storage storage, KeySpan span, int limit) {
+        Shard shard = Shard.of(storage, span.from().hash());
+        KeySpan own = span.within(shard.range());
+        if (span.descending() && !own.equals(span)) {
+            throw new IllegalArgumentException("not within one shard: " + span);
+        }
         return quorums.askFew(
                         shard.group(),
-                        from.hash(),
+                        span.from().hash(),
                         ReplicaCalls.SCAN,
-                        new ReplicaCalls.Scan(shard, from, to, limit, false),
-                        new ReplicaCalls.Scan(shard, from, to, limit, true))
-                .thenCompose(quorum -> reconcile(shard, quorum))
-                .thenCompose(found -> {
-                    rows.addAll(found.rows());
-                    long end = found.next().map(Key::hash).orElse(to);
-                    // A client's cursor is a hash, so the rows of the first one must all be in this page.
-                    return end > from.hash()
-                            ? CompletableFuture.completedFuture(new RowPage(rows, to).before(end))
-                            : scan(shard, found.next().orElseThrow(), end + 1, limit, rows);
-                });
+                        new ReplicaCalls.Scan(shard, own, limit, false),
+                        new ReplicaCalls.Scan(shard, own, limit, true))
+                .thenCompose(quorum -> reconcile(shard, quorum, span.descending()))
+                .thenApply(found -> new KeyPage(found.rows(), found.next().orElse(own.end())));
+    }
+
+    /** See {@link RowStore#readAll}. It takes one call at a time, so that it stops within a page of the bound. */
+    public CompletableFuture<Optional<List<Row>>> readAll(Storage storage, List<Key> keys, long mostBytes) {
+        List<Row> rows = new ArrayList<>();
+        int[] answered = {0};
+        return Async.repeatWhile(() -> answered[0] < keys.size() && Row.bytesOf(rows) <= mostBytes, () -> {
+                    long hash = keys.get(answered[0]).hash();
+                    Shard shard = Shard.of(storage, hash);
+                    List<Key> asked = keys.subList(answered[0], keys.size()).stream()
+                            .takeWhile(key -> shard.range().contains(key.hash()))
+                            .toList();
+                    return quorums.askFew(
+                                    shard.group(),
+                                    hash,
+                                    ReplicaCalls.READ,
+                                    new ReplicaCalls.Read(shard, asked, false),
+                                    new ReplicaCalls.Read(shard, asked, true))
+                            .thenCompose(quorum -> reconcile(shard, quorum))
+                            .thenAccept(found -> {
+                                rows.addAll(found.rows());
+                                answered[0] += found.next().map(asked::indexOf).orElse(asked.size());
+                            });
+                })
+                .thenApply(read -> answered[0] < keys.size() ? Optional.empty() : Optional.of(rows));
+    }
+
+    private CompletableFuture<Found> reconcile(Shard shard, List<Answer<Found>> quorum) {
+        return reconcile(shard, quorum, false);
     }
 
     /** Merges the answers up to where the shorter ends. */
-    private CompletableFuture<Found> reconcile(Shard shard, List<Answer<Found>> quorum) {
+    private CompletableFuture<Found> reconcile(Shard shard, List<Answer<Found>> quorum, boolean descending) {
+        Comparator<Key> order = descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
         Optional<Key> next =
-                quorum.stream().flatMap(it -> it.body().next().stream()).min(Comparator.naturalOrder());
-        Predicate<Key> isInPage = key -> next.isEmpty() || key.compareTo(next.get()) < 0;
-        Map<Key, Row> merged = new TreeMap<>();
+                quorum.stream().flatMap(it -> it.body().next().stream()).min(order);
+        Predicate<Key> isInPage = key -> next.isEmpty() || (key.compareTo(next.get()) < 0) != descending;
+        Map<Key, Row> merged = new TreeMap<>(order);
         List<List<RowHead>> held = new ArrayList<>(quorum.size());
         for (Answer<Found> answer : quorum) {
             List<RowHead> heads = new ArrayList<>();

@@ -133,11 +133,13 @@ final class ClientCalls {
             List<RowHead> heads = new ArrayList<>();
             List<Key> next = new ArrayList<>(1);
             long[] bytes = {0};
-            view.scan(scan.shard(), scan.from(), scan.to(), (key, value) -> {
+            Key[] last = {scan.from()};
+            view.scan(scan.shard(), scan.span(), (key, value) -> {
                 if (rows.size() + heads.size() >= Math.max(1, scan.limit()) || bytes[0] >= pageBytes) {
-                    next.add(key);
+                    next.add(scan.descending() ? last[0] : key);
                     return false;
                 }
+                last[0] = key;
                 bytes[0] += Rows.weight(key) + (scan.headsOnly() ? 0 : Layout.rowBytes(value));
                 return scan.headsOnly()
                         ? heads.add(Layout.head(key, value))

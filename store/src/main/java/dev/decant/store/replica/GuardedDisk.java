@@ -86,6 +86,13 @@ final class GuardedDisk {
             }
 
             @Override
+            public void scanDown(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+                if (Arrays.compareUnsigned(from, to) < 0) {
+                    run(() -> snapshot.scanDown(column, from, to, visitor));
+                }
+            }
+
+            @Override
             public void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
                 if (Arrays.compareUnsigned(from, to) < 0) {
                     run(() -> snapshot.scan(column, from, to, visitor));

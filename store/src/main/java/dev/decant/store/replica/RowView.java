@@ -1,7 +1,7 @@
 package dev.decant.store.replica;
 
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
@@ -28,12 +28,20 @@ final class RowView {
 
     /** Shows each key of the shard with its value, from that key up to, and without, the hash {@code to}. */
     void scan(Shard shard, Key from, long to, BiPredicate<Key, byte[]> visitor) {
-        HashRange range = shard.range();
-        snapshot.scan(
-                Disk.Column.ROWS,
-                Layout.rowKey(shard, from.hash() < range.from() ? Key.first(range.from()) : from),
-                Layout.rowKey(shard, Key.first(Math.max(0, Math.min(to, range.to())))),
-                (key, value) -> visitor.test(Layout.keyOf(key), value));
+        scan(shard, new KeySpan(from, Key.first(Math.max(0, to))), visitor);
+    }
+
+    /** The same for the keys of a span, in its order. */
+    void scan(Shard shard, KeySpan span, BiPredicate<Key, byte[]> visitor) {
+        KeySpan own = span.within(shard.range());
+        byte[] from = Layout.rowKey(shard, own.from());
+        byte[] to = Layout.rowKey(shard, own.to());
+        BiPredicate<byte[], byte[]> each = (key, value) -> visitor.test(Layout.keyOf(key), value);
+        if (span.descending()) {
+            snapshot.scanDown(Disk.Column.ROWS, from, to, each);
+        } else {
+            snapshot.scan(Disk.Column.ROWS, from, to, each);
+        }
     }
 
     Row row(Shard shard, Key key, byte[] value) {

@@ -3,6 +3,7 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
@@ -88,13 +89,14 @@ final class Handover {
     }
 
     CompletableFuture<Void> whatIsLacking() {
-        HashRange[] rest = {range};
+        KeySpan all = KeySpan.of(range);
+        KeySpan[] rest = {all};
         return Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
-            HashRange from = rest[0];
+            KeySpan from = rest[0];
             return paced(() -> Pages.page(
                             snapshot, carry.from(), from, bench.limits().pageBytes()))
                     .thenCompose(page -> {
-                        if (from.equals(range) && !page.rows().isEmpty()) {
+                        if (from.equals(all) && !page.rows().isEmpty()) {
                             bench.ports()
                                     .events()
                                     .record(
@@ -102,7 +104,7 @@ final class Handover {
                                             carry.from().storage(),
                                             "with storage " + keeper.storage());
                         }
-                        rest[0] = range.startingAt(page.end());
+                        rest[0] = all.beyond(page.end());
                         return writeIfLacking(page.rows());
                     });
         });

@@ -3,9 +3,10 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.TransferCalls.Leaf;
@@ -15,8 +16,9 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads of a snapshot that end at a hash, once they have seen enough. They block. */
+/** Reads of a snapshot that end at a {@linkplain KeySpan cut}, once they have seen enough. They block. */
 final class Pages {
     /** What a row costs beside its key and its document, so that a page of tiny rows is bounded too. */
     private static final long ROW_OVERHEAD = 64;
@@ -27,19 +29,29 @@ final class Pages {
         return row.bytes() + ROW_OVERHEAD;
     }
 
-    /** Shows the visitor about so many bytes, and gives the hash up to which it has seen every row. That is beyond the start. */
-    static long scan(ReplicaSnapshot snapshot, Shard shard, HashRange range, long bytes, Consumer<Row> visitor) {
+    /**
+     * Shows the visitor about so many bytes, and gives the cut up to which it has seen every row. That is beyond the start, and
+     * within a hash only if the next row has the same one as the last.
+     */
+    static Key scan(ReplicaSnapshot snapshot, Shard shard, KeySpan span, long bytes, Consumer<Row> visitor) {
         var scan = new Object() {
-            long end = range.to();
-            long lastHash = range.from();
+            Key end = span.to();
+
+            @Nullable
+            Key last;
+
             long left = bytes;
         };
-        snapshot.scan(shard, Key.first(range.from()), range.to(), row -> {
-            if (scan.left <= 0 && row.key().hash() != scan.lastHash) {
-                scan.end = row.key().hash();
+        snapshot.scan(shard, span.from(), span.hashes().to(), row -> {
+            Key key = row.key();
+            if (key.compareTo(span.to()) >= 0) {
                 return false;
             }
-            scan.lastHash = row.key().hash();
+            if (scan.left <= 0 && scan.last != null && !key.equals(scan.last)) {
+                scan.end = key.hash() == scan.last.hash() ? key : Key.first(key.hash());
+                return false;
+            }
+            scan.last = key;
             scan.left -= weightOf(row);
             visitor.accept(row);
             return true;
@@ -47,19 +59,30 @@ final class Pages {
         return scan.end;
     }
 
-    /** The same for several ranges, which ascend. */
-    static long scan(ReplicaSnapshot snapshot, Shard shard, List<HashRange> ranges, long bytes, Consumer<Row> visitor) {
+    /** The same for what the span has of several ranges, which ascend. */
+    static Key scan(
+            ReplicaSnapshot snapshot,
+            Shard shard,
+            KeySpan span,
+            List<HashRange> ranges,
+            long bytes,
+            Consumer<Row> visitor) {
         long[] left = {bytes};
-        long end = 0;
-        for (int i = 0; i < ranges.size() && left[0] > 0; i++) {
-            end = scan(snapshot, shard, ranges.get(i), left[0], visitor.andThen(row -> left[0] -= weightOf(row)));
+        for (HashRange range : ranges) {
+            KeySpan part = span.within(range);
+            if (!part.isEmpty()) {
+                Key end = scan(snapshot, shard, part, left[0], visitor.andThen(row -> left[0] -= weightOf(row)));
+                if (left[0] <= 0) {
+                    return end;
+                }
+            }
         }
-        return end;
+        return span.to();
     }
 
-    static RowPage page(ReplicaSnapshot snapshot, Shard shard, HashRange range, long bytes) {
+    static KeyPage page(ReplicaSnapshot snapshot, Shard shard, KeySpan span, long bytes) {
         List<Row> rows = new ArrayList<>();
-        return new RowPage(rows, scan(snapshot, shard, range, bytes, rows::add));
+        return new KeyPage(rows, scan(snapshot, shard, span, bytes, rows::add));
     }
 
     static Row requireIntact(Shard shard, Row row) {
@@ -89,10 +112,10 @@ final class Pages {
     }
 
     /** The ranges of those leaves for which this snapshot's intact rows give another digest. */
-    static List<HashRange> differing(ReplicaSnapshot snapshot, Shard shard, HashRange range, List<Leaf> leaves) {
+    static List<HashRange> differing(ReplicaSnapshot snapshot, Shard shard, KeySpan span, List<Leaf> leaves) {
         long[] digests = new long[leaves.size()];
         int[] at = {0};
-        scan(snapshot, shard, range, Long.MAX_VALUE, row -> {
+        scan(snapshot, shard, span, Long.MAX_VALUE, row -> {
             while (row.key().hash() >= leaves.get(at[0]).end()) {
                 at[0]++;
             }
@@ -103,7 +126,7 @@ final class Pages {
         return HashRange.union(IntStream.range(0, digests.length)
                 .filter(i -> digests[i] != leaves.get(i).digest())
                 .mapToObj(i -> new HashRange(
-                        i == 0 ? range.from() : leaves.get(i - 1).end(),
+                        i == 0 ? span.from().hash() : leaves.get(i - 1).end(),
                         leaves.get(i).end()))
                 .toList());
     }

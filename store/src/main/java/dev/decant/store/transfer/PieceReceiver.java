@@ -6,6 +6,7 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Lineage;
@@ -100,14 +101,14 @@ final class PieceReceiver {
         Verified soFar = verified.computeIfAbsent(shard, first -> new Verified());
         return soFar.loadsEnded()
                 .thenCompose(loaded -> bench.read(
-                        verify.pace(), snapshot -> Pages.differing(snapshot, shard, verify.range(), verify.leaves())))
+                        verify.pace(), snapshot -> Pages.differing(snapshot, shard, verify.span(), verify.leaves())))
                 .thenCompose(differing -> {
                     if (!Safeguard.VERIFY_FILL.holds()) {
                         return count(verify, soFar);
                     }
                     // A filled shard takes no load, so it is mended however much it lacks.
                     return run.shard(shard).state() != ShardState.FILLED
-                                    && soFar.hasMissedLoad(verify.range(), differing)
+                                    && soFar.hasMissedLoad(verify.span().hashes(), differing)
                             ? Async.done()
                             : mend(verify, differing, wanted).thenCompose(mended -> count(verify, soFar));
                 })
@@ -116,7 +117,7 @@ final class PieceReceiver {
 
     private CompletableFuture<Void> count(Verify verify, Verified soFar) {
         Shard shard = verify.shard();
-        soFar.add(verify.range(), verify.source().shard(), verify.lineage());
+        soFar.add(verify.span(), verify.source().shard(), verify.lineage());
         Optional<Lineage> whole = soFar.lineageOf(shard);
         return whole.isPresent() && verified.remove(shard, soFar)
                 ? run.markFilled(shard, verify.source().table(), whole.get())
@@ -124,14 +125,10 @@ final class PieceReceiver {
     }
 
     private CompletableFuture<Void> mend(Verify verify, List<HashRange> differing, BooleanSupplier wanted) {
-        List<HashRange> rest = new ArrayList<>(differing);
-        return Async.repeatWhile(() -> !rest.isEmpty(), () -> {
+        KeySpan[] rest = {verify.span()};
+        return Async.repeatWhile(() -> !rest[0].hashes().withinAny(differing).isEmpty(), () -> {
             Errands.requireWanted(wanted);
-            List<HashRange> ranges = List.copyOf(rest);
-            return mendStart(verify, ranges).thenAccept(end -> {
-                rest.clear();
-                rest.addAll(HashRange.ALL.startingAt(end).withinAny(ranges));
-            });
+            return mendStart(verify, rest[0], differing).thenAccept(end -> rest[0] = rest[0].beyond(end));
         });
     }
 
@@ -139,14 +136,14 @@ final class PieceReceiver {
      * Whatever differs is logged, since some site may lack it. That goes for a row that the source no longer has too: it has lost
      * the row, so no lineage would account for it.
      *
-     * @return the hash up to which the ranges are mended
+     * @return the cut up to which the ranges are mended
      */
-    private CompletableFuture<Long> mendStart(Verify verify, List<HashRange> ranges) {
+    private CompletableFuture<Key> mendStart(Verify verify, KeySpan rest, List<HashRange> ranges) {
         Shard shard = verify.shard();
         Map<Key, Row> own = new LinkedHashMap<>();
         return bench.read(verify.pace(), snapshot -> {
-                    long end =
-                            Pages.scan(snapshot, shard, ranges, bench.limits().pageBytes(), row -> {
+                    Key end = Pages.scan(
+                            snapshot, shard, rest, ranges, bench.limits().pageBytes(), row -> {
                                 if (row.isIntact()) {
                                     own.put(row.key(), row);
                                 }
@@ -154,8 +151,10 @@ final class PieceReceiver {
                     return new Mend(
                             verify.source().shard(),
                             verify.source().run(),
-                            HashRange.ALL.endingAt(end).withinAny(ranges),
-                            own.values().stream().map(Row::head).toList());
+                            rest.before(end).hashes().withinAny(ranges),
+                            own.values().stream().map(Row::head).toList(),
+                            rest.from(),
+                            end);
                 })
                 .thenCompose(mend -> bench.quorums()
                         .peers()
@@ -176,19 +175,19 @@ final class PieceReceiver {
 
     /** A late load may have left unlogged rows, for which no lineage would account. So it logs them first. */
     CompletableFuture<Outcome> reopen(TransferCalls.Open open) {
-        HashRange[] rest = {open.shard().range()};
+        KeySpan[] rest = {KeySpan.of(open.shard().range())};
         return Async.repeatWhile(
                         () -> !rest[0].isEmpty() && run.shard(open.shard()).state() == ShardState.UNFILLED, () -> {
-                            HashRange range = rest[0];
+                            KeySpan span = rest[0];
                             return bench.read(
                                             Optional.empty(),
                                             snapshot -> Pages.page(
                                                     snapshot,
                                                     open.shard(),
-                                                    range,
+                                                    span,
                                                     bench.limits().pageBytes()))
                                     .thenCompose(page -> {
-                                        rest[0] = range.startingAt(page.end());
+                                        rest[0] = span.beyond(page.end());
                                         return write(open.shard(), page.rows());
                                     });
                         })

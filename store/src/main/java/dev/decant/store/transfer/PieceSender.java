@@ -3,6 +3,7 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
@@ -40,7 +41,9 @@ import java.util.stream.Collectors;
  * receivers fetch what they lack.
  */
 final class PieceSender {
-    private record Piece<Q>(Q request, Outcome size) {}
+    private record Piece<Q>(Q request, Extent extent) {}
+
+    private record Extent(KeySpan span, Outcome size) {}
 
     private final Workbench bench;
     private final Deliveries deliveries;
@@ -52,15 +55,21 @@ final class PieceSender {
 
     CompletableFuture<Outcome> send(Send send, BooleanSupplier wanted) {
         Outcome[] sent = {new Outcome(0, send.range().from(), 0, 0)};
+        KeySpan[] rest = {KeySpan.of(send.range())};
         return (send.forQuorum() ? bench.coverQuorum(send.from(), send.pace(), wanted) : Async.done())
                 .thenCompose(covered -> Async.repeatWhile(
-                        () -> sent[0].end() < send.range().to() && sent[0].bytes() <= send.bytes() * 3 / 4,
-                        () -> sendPiece(send, send.range().startingAt(sent[0].end()), wanted)
-                                .thenAccept(piece -> sent[0] = sent[0].then(piece))))
+                        // A mover's checkpoint is a hash, so it never stops within one.
+                        () -> !rest[0].isEmpty()
+                                && (sent[0].bytes() <= send.bytes() * 3 / 4
+                                        || !rest[0].from().isFirst()),
+                        () -> sendPiece(send, rest[0], wanted).thenAccept(piece -> {
+                            sent[0] = sent[0].then(piece.size);
+                            rest[0] = rest[0].beyond(piece.span.to());
+                        })))
                 .thenApply(ended -> sent[0]);
     }
 
-    private CompletableFuture<Outcome> sendPiece(Send send, HashRange rest, BooleanSupplier wanted) {
+    private CompletableFuture<Extent> sendPiece(Send send, KeySpan rest, BooleanSupplier wanted) {
         Errands.requireWanted(wanted);
         if (send.baseline().isEmpty()) {
             long run = bench.run().voice().run();
@@ -77,20 +86,20 @@ final class PieceSender {
         });
     }
 
-    private <Q extends Record> CompletableFuture<Outcome> deliver(
+    private <Q extends Record> CompletableFuture<Extent> deliver(
             Send send, Call<Q, Outcome> call, Piece<Q> piece, BooleanSupplier wanted) {
-        Outcome size = piece.size;
+        Extent extent = piece.extent;
         return deliveries
                 .deliver(send.to(), holder -> bench.errands().run(holder, call, piece.request, wanted))
-                .thenApply(delivered -> size);
+                .thenApply(delivered -> extent);
     }
 
-    private Piece<Load> rows(ReplicaSnapshot snapshot, Send send, HashRange rest, Baseline baseline) {
+    private Piece<Load> rows(ReplicaSnapshot snapshot, Send send, KeySpan rest, Baseline baseline) {
         List<Row> rows = new ArrayList<>();
-        Outcome size = scan(snapshot, send, rest, rows::add);
+        Extent extent = scan(snapshot, send, rest, rows::add);
         Predicate<Key> isNew = baseline.logsAll()
                 ? key -> true
-                : loggedBeyond(snapshot, send.from(), baseline.vector(), rest.endingAt(size.end()));
+                : loggedBeyond(snapshot, send.from(), baseline.vector(), extent.span.hashes());
         boolean mayHideNew = !send.from().equals(send.to().shard()) && !Safeguard.STABLE_FILL.holds();
         Map<Boolean, List<Row>> byLogged =
                 rows.stream().collect(Collectors.partitioningBy(row -> isNew.test(row.key()) && !mayHideNew));
@@ -101,10 +110,10 @@ final class PieceSender {
                         TransferCalls.Packed.pack(byLogged.getOrDefault(false, List.of())),
                         byLogged.getOrDefault(true, List.of()),
                         send.pace(),
-                        rest.endingAt(size.end()),
+                        extent.span.hashes(),
                         lineageAt(baseline.vector(), snapshot, send)
                                 .within(send.from().range())),
-                size);
+                extent);
     }
 
     /** Every key, if the log does not reach back so far. */
@@ -122,14 +131,14 @@ final class PieceSender {
         return keys::contains;
     }
 
-    private Piece<Verify> digests(ReplicaSnapshot snapshot, Send send, HashRange rest, long run) {
+    private Piece<Verify> digests(ReplicaSnapshot snapshot, Send send, KeySpan rest, long run) {
         List<Leaf> leaves = new ArrayList<>();
         var leaf = new Object() {
             int rows;
             long lastHash;
             long digest;
         };
-        Outcome size = scan(snapshot, send, rest, row -> {
+        Extent extent = scan(snapshot, send, rest, row -> {
             if (leaf.rows >= bench.limits().leafRows() && row.key().hash() != leaf.lastHash) {
                 leaves.add(new Leaf(row.key().hash(), leaf.digest));
                 leaf.rows = 0;
@@ -139,12 +148,14 @@ final class PieceSender {
             leaf.lastHash = row.key().hash();
             leaf.digest = Pages.digest(leaf.digest, row);
         });
-        leaves.add(new Leaf(size.end(), leaf.digest));
+        leaves.add(new Leaf(extent.span.hashes().to(), leaf.digest));
         ShardRecord shard = snapshot.shard(send.from());
         Lineage lineage = lineageAt(snapshot.vector(), snapshot, send);
         Source source = new Source(bench.run().self(), run, send.from(), shard.table());
         return new Piece<>(
-                new Verify(send.to().shard(), source, rest.endingAt(size.end()), leaves, lineage, send.pace()), size);
+                new Verify(
+                        send.to().shard(), source, leaves, lineage, send.pace(), extent.span.from(), extent.span.to()),
+                extent);
     }
 
     /** Within one storage the receiver's own vector says what it has of the logs. */
@@ -153,10 +164,10 @@ final class PieceSender {
         return send.from().equals(send.to().shard()) ? shard.lineage() : shard.mark(vector);
     }
 
-    private Outcome scan(ReplicaSnapshot snapshot, Send send, HashRange rest, Consumer<Row> visitor) {
+    private Extent scan(ReplicaSnapshot snapshot, Send send, KeySpan rest, Consumer<Row> visitor) {
         Workbench.requireFilled(snapshot.shard(send.from()));
         long[] rowsAndBytes = {0, 0};
-        long end = Pages.scan(
+        Key end = Pages.scan(
                 snapshot,
                 send.from(),
                 rest,
@@ -166,7 +177,7 @@ final class PieceSender {
                     rowsAndBytes[0]++;
                     rowsAndBytes[1] += row.bytes();
                 });
-        return new Outcome(0, end, rowsAndBytes[0], rowsAndBytes[1]);
+        return new Extent(rest.before(end), new Outcome(0, end.hash(), rowsAndBytes[0], rowsAndBytes[1]));
     }
 
     /** Within one run rows only grow, so those of now will do for those that the digests were made of. The caller keeps the pace. */
@@ -177,8 +188,13 @@ final class PieceSender {
             Map<Key, RowHead> surplus = new TreeMap<>();
             mend.heads().forEach(head -> surplus.put(head.key(), head));
             List<Row> lacking = new ArrayList<>();
-            long end = Pages.scan(
-                    snapshot, mend.shard(), mend.ranges(), bench.limits().pageBytes(), row -> {
+            Key end = Pages.scan(
+                    snapshot,
+                    mend.shard(),
+                    mend.span(),
+                    mend.ranges(),
+                    bench.limits().pageBytes(),
+                    row -> {
                         RowHead own = Pages.requireIntact(mend.shard(), row).head();
                         RowHead theirs = surplus.get(row.key());
                         if (theirs == null || !theirs.covers(own)) {
@@ -190,7 +206,9 @@ final class PieceSender {
                     });
             return new Mending(
                     lacking,
-                    surplus.keySet().stream().filter(key -> key.hash() < end).toList(),
+                    surplus.keySet().stream()
+                            .filter(key -> key.compareTo(end) < 0)
+                            .toList(),
                     end);
         });
     }

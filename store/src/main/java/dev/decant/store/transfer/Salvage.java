@@ -2,6 +2,7 @@ package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Group;
@@ -120,7 +121,9 @@ final class Salvage {
         Optional<List<Shard>> keepers = run.shard(shard).state().isSealed()
                 ? Optional.ofNullable(from.keepers.remove(shard))
                 : Optional.of(List.of(shard));
-        return bench.work(Optional.of(WorkPriority.REPAIR), () -> Pages.page(from.rows, shard, shard.range(), 1))
+        return bench.work(
+                        Optional.of(WorkPriority.REPAIR),
+                        () -> Pages.page(from.rows, shard, KeySpan.of(shard.range()), 1))
                 .thenCompose(first -> {
                     if (first.rows().isEmpty()) {
                         return CompletableFuture.completedFuture(true);

@@ -3,6 +3,7 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.store.call.Call;
@@ -168,23 +169,34 @@ public final class TransferCalls {
     public record Verify(
             @Tag(1) Shard shard,
             @Tag(2) Source source,
-            @Tag(3) HashRange range,
             @Tag(4) List<Leaf> leaves,
             @Tag(5) Lineage lineage,
-            @Tag(6) Optional<WorkPriority> pace) {}
+            @Tag(6) Optional<WorkPriority> pace,
+            @Tag(20) Key from,
+            @Tag(21) Key to) {
+        KeySpan span() {
+            return new KeySpan(from, to);
+        }
+    }
 
-    /** @param heads of all that the caller has in those ranges, which ascend */
+    /** @param heads of all that the caller has between the two cuts in those ranges, which ascend */
     public record Mend(
             @Tag(1) Shard shard,
             @Tag(2) long run,
             @Tag(3) List<HashRange> ranges,
-            @Tag(4) List<RowHead> heads) {}
+            @Tag(4) List<RowHead> heads,
+            @Tag(20) Key from,
+            @Tag(21) Key to) {
+        KeySpan span() {
+            return new KeySpan(from, to);
+        }
+    }
 
-    /** Up to the hash {@code end}, the rows that the caller lacks, and the keys of which it has more than the source. */
+    /** Up to the cut {@code end}, the rows that the caller lacks, and the keys of which it has more than the source. */
     public record Mending(
             @Tag(1) List<Row> rows,
             @Tag(2) List<Key> surplus,
-            @Tag(3) long end) {}
+            @Tag(20) Key end) {}
 
     public record Open(@Tag(1) Shard shard, @Tag(2) String table) {}
 

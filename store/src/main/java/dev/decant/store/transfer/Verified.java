@@ -1,13 +1,17 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.Shard;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -16,6 +20,9 @@ final class Verified {
     private final CompletableFuture<Void> loads;
     private final List<HashRange> loaded;
     private List<HashRange> ranges = List.of();
+
+    /** Cuts within hashes, below each of which all keys of that hash are verified. */
+    private final Set<Key> reached = new HashSet<>();
 
     /** By the hashes of the shard that they came from, the least of the pieces' lineages. */
     private final Map<HashRange, Lineage> leastBySource = new LinkedHashMap<>();
@@ -44,10 +51,17 @@ final class Verified {
                 && 2 * differing.stream().mapToDouble(HashRange::fraction).sum() > range.fraction();
     }
 
-    void add(HashRange range, Shard source, Lineage lineage) {
-        if (!isWithin(range, ranges)) {
+    /** A hash that comes in several pieces counts only once they have all come, each from where an earlier one ended. */
+    void add(KeySpan span, Shard source, Lineage lineage) {
+        if (!isWithin(span.hashes(), ranges)) {
             leastBySource.merge(source.range(), lineage, Lineage::lower);
-            ranges = with(ranges, range);
+            long first = span.from().hash() + (span.from().isFirst() || reached.contains(span.from()) ? 0 : 1);
+            if (first <= span.to().hash()) {
+                ranges = with(ranges, new HashRange(first, span.to().hash()));
+                if (!span.to().isFirst()) {
+                    reached.add(span.to());
+                }
+            }
         }
     }
 

@@ -160,8 +160,16 @@ final class MemoryDisk implements Disks, Disk, Workers {
 
             @Override
             public void scan(Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-                for (Map.Entry<byte[], byte[]> it :
-                        copy.get(column).subMap(from, to).entrySet()) {
+                visit(column, copy.get(column).subMap(from, to), visitor);
+            }
+
+            @Override
+            public void scanDown(Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+                visit(column, copy.get(column).subMap(from, true, to, false).descendingMap(), visitor);
+            }
+
+            private void visit(Column column, Map<byte[], byte[]> entries, BiPredicate<byte[], byte[]> visitor) {
+                for (Map.Entry<byte[], byte[]> it : entries.entrySet()) {
                     if (!visitor.test(it.getKey(), counted(column, it.getValue()))) {
                         return;
                     }

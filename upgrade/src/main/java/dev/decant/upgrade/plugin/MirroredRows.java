@@ -4,10 +4,10 @@ import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.RowStore;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
@@ -80,11 +80,11 @@ final class MirroredRows implements RowStore {
     }
 
     @Override
-    public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
+    public CompletableFuture<KeyPage> scan(Storage storage, KeySpan span, int limit) {
         return route(
                 storage,
-                () -> own.rows().scan(storage, range, limit),
-                ring -> both(ring, storage).scan(range, limit));
+                () -> own.rows().scan(storage, span, limit),
+                ring -> both(ring, storage).scan(span, limit));
     }
 
     private LiveSet both(Storage onRing, Storage storage) {
@@ -143,8 +143,8 @@ final class MirroredRows implements RowStore {
         }
 
         @Override
-        public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
-            return of(storage).scan(storage, range, limit);
+        public CompletableFuture<KeyPage> scan(Storage storage, KeySpan span, int limit) {
+            return of(storage).scan(storage, span, limit);
         }
     }
 }

@@ -2,10 +2,10 @@ package dev.decant.upgrade.plugin;
 
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.RowStore;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
 import dev.decant.upgrade.cql.CqlRowStore;
 import java.util.List;
@@ -32,8 +32,14 @@ record OldRows(CqlRowStore rings) implements RowStore {
                 storage, rows.stream().filter(row -> row.micros() >= 0).toList());
     }
 
+    /** No table on a ring has ordered keys, so the span ascends, and the rows of one hash fit a page. */
     @Override
-    public CompletableFuture<RowPage> scan(Storage storage, HashRange range, int limit) {
-        return rings.scan(storage, range, limit);
+    public CompletableFuture<KeyPage> scan(Storage storage, KeySpan span, int limit) {
+        return rings.scan(storage, span.hashes(), limit)
+                .thenApply(page -> new KeyPage(
+                        page.rows().stream()
+                                .filter(row -> span.contains(row.key()))
+                                .toList(),
+                        span.before(Key.first(page.end())).end()));
     }
 }

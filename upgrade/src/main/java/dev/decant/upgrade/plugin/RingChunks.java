@@ -11,6 +11,7 @@ import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowPage;
 import dev.decant.protocol.row.Storage;
@@ -132,12 +133,12 @@ final class RingChunks {
 
     private CompletableFuture<Map<Key, Row>> readBack(Storage storage, HashRange range) {
         Map<Key, Row> held = new HashMap<>();
-        HashRange[] rest = {range};
+        KeySpan[] rest = {KeySpan.of(range)};
         return Async.repeatWhile(
                         () -> !rest[0].isEmpty(),
                         () -> store.rows().scan(storage, rest[0], PAGE_ROWS).thenAccept(page -> {
                             page.rows().forEach(row -> held.put(row.key(), row));
-                            rest[0] = rest[0].startingAt(page.end());
+                            rest[0] = rest[0].beyond(page.end());
                         }))
                 .thenApply(read -> held);
     }
