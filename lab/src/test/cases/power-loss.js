@@ -5,7 +5,7 @@
 // needs: loop perl
 // cluster: --sites 2 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal --delay 10ms
 'use strict';
-const {cluster, of, east, west, sleep, decant, must, range, say, noise, call, until, table, nameOf, batch, write, promise, probe} = require('./lib');
+const {fs, dir, cluster, of, east, west, sleep, decant, must, range, say, noise, call, until, table, nameOf, batch, write, promise, probe} = require('./lib');
 const {ext4, xfs, nodesOf, signal, launch, allListen, install, cutPower} = require('./lib-power'), {shim} = require('./lib-returning-node'), {setAside} = require('./lib-own-files');
 
 const PERIODIC_SYNC = `
@@ -18,7 +18,8 @@ const PERIODIC_SYNC = `
     static time_t synced[65536];
     char link[32], path[1024] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/replicas/") && strstr(path, ".log") && time(0) < synced[fd & 65535] + 10) return 0;
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/replicas/") && strstr(path, ".log") && time(0) < synced[fd & 65535] + 10
+        && access("${dir}/careless", F_OK) == 0) return 0;
     synced[fd & 65535] = time(0);
     return syscall(SYS_fdatasync, fd);
   }`;
@@ -35,10 +36,14 @@ probe('power-loss', async () => {
     await write(path, 'put', [...docs.keys()], key => docs.get(key), 20);
     docs.forEach((doc, key) => acked.push({path, key, x: doc.x, site: east.site}));
   }
+  // Nodes that do not sync can lose a moving table's whole shard, and then rightly refuse its reads, which shows no lost write.
+  // So the control also writes to a table that stays where it is, made while they still sync, and compares that one first.
+  const written = process.env.CONTROL ? [await table('still', 'hot', 2), ...tables] : tables;
+  if (process.env.CONTROL) fs.writeFileSync(`${dir}/careless`, '');
   let next = 0, moves = 0, busy;
   const client = async server => {
     while (busy) {
-      const path = tables[next % tables.length], key = `k${next++}`, x = noise(200);
+      const path = written[next % written.length], key = `k${next++}`, x = noise(200);
       if ((await call(server, 'PUT', `${path}/docs/${key}`, {x})).status === 200) acked.push({path, key, x, site: server.site}); else await sleep(0.2);
       await sleep(0.02);
     }
@@ -51,7 +56,7 @@ probe('power-loss', async () => {
   };
   async function missing(server, writes) {
     const lacking = [];
-    for (const path of tables) for (let all = writes.filter(w => w.path === path), some; (some = all.splice(0, 100)).length;) {
+    for (const path of written) for (let all = writes.filter(w => w.path === path), some; (some = all.splice(0, 100)).length;) {
       let results;
       await until(120, `${server.site} fails reads`, async () => (results = (await batch(server, path, 'get', some.map(w => w.key))).json.results)?.every(r => r.status < 500));
       lacking.push(...some.filter((w, i) => results[i].doc?.x !== w.x));
@@ -75,8 +80,8 @@ probe('power-loss', async () => {
     const back = await allListen(nodes, 300);
     say(`${what}: ${acked.length - before} writes, ${moves} moves so far`);
     promise(back, `${what}: not every node came back within 5 minutes`);
-    for (const server of servers) {
-      const own = acked.filter(w => w.site === server.site), lost = await missing(server, own);
+    for (const path of written) for (const server of servers) {
+      const own = acked.filter(w => w.site === server.site && w.path === path), lost = await missing(server, own);
       promise(!lost.length, `${what}: ${lost.length} of ${own.length} writes that ${server.site} acknowledged are gone there, such as ${nameOf(lost[0]?.path ?? '')}/${lost[0]?.key}`);
     }
   }
