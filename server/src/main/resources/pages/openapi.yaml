@@ -196,6 +196,7 @@ paths:
       summary: List tables, by name
       x-role: reader
       parameters:
+        - {name: sizes, in: query, schema: {type: boolean, default: false}, description: "Also gives each table's `bytes`, for which it asks the storage nodes."}
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -564,6 +565,32 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/batches/{name}/rollback:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      tags: [Batches]
+      operationId: rollBackBatch
+      summary: Take every table of a batch back
+      description: It cancels the batch, and each move that the batch has started. A table that was moved again, or whose old copy has expired, is skipped. It answers once every order is stored. After a 5xx, send it again for the rest.
+      x-role: operator
+      responses:
+        "202": {$ref: "#/components/responses/SweptBatch"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches/{name}/expire:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      tags: [Batches]
+      operationId: expireBatch
+      summary: Erase the old copies of a batch's promoted moves
+      description: Where a move was rolled back, that is the copy which the batch made. A move that is not promoted yet is skipped. It answers once every order is stored. After a 5xx, send it again for the rest.
+      x-role: operator
+      responses:
+        "202": {$ref: "#/components/responses/SweptBatch"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/background:
     get:
       tags: [Batches]
@@ -745,6 +772,7 @@ paths:
                 name: {type: string}
                 role: {$ref: "#/components/schemas/Role"}
                 prefix: {type: string, description: Only tables whose names begin with this.}
+                rate: {$ref: "#/components/schemas/Rate"}
                 expiresIn: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", description: "At most 366d. Left out, it never expires."}
       responses:
         "201": {$ref: "#/components/responses/Token"}
@@ -870,6 +898,36 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/top/tables:
+    get:
+      tags: [Watching]
+      operationId: listBusiestTables
+      summary: List the busiest tables
+      description: An estimate over all sites, for about the last 15 seconds. Each server reports only its own busiest.
+      x-role: reader
+      parameters:
+        - {name: by, in: query, schema: {enum: [requests, bytes], default: requests}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+      responses:
+        "200": {$ref: "#/components/responses/Top"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/top/tokens:
+    get:
+      tags: [Watching]
+      operationId: listBusiestTokens
+      summary: List the busiest tokens
+      description: An estimate over all sites, for about the last 15 seconds. Each server reports only its own busiest.
+      x-role: operator
+      parameters:
+        - {name: by, in: query, schema: {enum: [requests, bytes], default: requests}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+      responses:
+        "200": {$ref: "#/components/responses/Top"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/traffic:
     get:
       tags: [Watching]
@@ -956,6 +1014,30 @@ components:
     Move:
       description: The move.
       content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
+    Top:
+      description: The busiest first. Each op of a batch counts as a request, and bytes count both ways.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [top]
+            properties:
+              top:
+                type: array
+                items:
+                  type: object
+                  required: [name, requestsPerSecond, bytesPerSecond, refusedPerSecond]
+                  properties: {name: {type: string}, requestsPerSecond: {type: number}, bytesPerSecond: {type: number}, refusedPerSecond: {type: number, description: A token's requests that got a 429.}}
+    SweptBatch:
+      description: The batch, the moves to follow, and the tables that were left as they are.
+      content:
+        application/json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Batch"}]
+            required: [ordered, skipped]
+            properties:
+              ordered: {type: array, items: {type: object, required: [table, id], properties: {table: {type: string}, id: {type: string}}}}
+              skipped: {type: array, items: {type: object, required: [table, reason], properties: {table: {type: string}, reason: {type: string}}}}
     Token:
       description: The token.
       content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
@@ -968,6 +1050,7 @@ components:
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
     Shards: {type: integer, minimum: 1, maximum: 65536, description: A power of two.}
     Duration: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", default: 24h}
+    Rate: {type: integer, minimum: 1, description: "The requests a second that a token may make in each site. A request counts once for each op of a batch, or for each 4 KiB sent and received, if that is more."}
     Role: {enum: [reader, writer, operator]}
     State: {enum: [queued, created, mirroring, copied, consistent, promoted, expired, dropped, purged, superseded]}
     Shape:
@@ -988,6 +1071,7 @@ components:
         storages: {type: array, items: {$ref: "#/components/schemas/Storage"}, description: Those not yet purged.}
         move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}], description: The latest one.}
         keySeparator: {type: [string, "null"], description: Null unless its keys are ordered.}
+        bytes: {type: [integer, "null"], description: "With `sizes=true`: an estimate of one copy's size, or null if its nodes did not answer."}
         neverServed: {type: boolean, description: "Whether this site is sure to have acknowledged no write to it. A table that has no primary may have some, if the site has lost its catalog's disks."}
     Move:
       type: object
@@ -1030,6 +1114,7 @@ components:
         role: {$ref: "#/components/schemas/Role"}
         prefix: {type: string}
         createdAt: {type: string, format: date-time}
+        rate: {$ref: "#/components/schemas/Rate"}
         createdBy: {type: string}
         expiresAt: {type: [string, "null"], format: date-time}
         revoked: {type: boolean}
@@ -1129,6 +1214,7 @@ components:
           required: [total, waiting, moving, promoted, purged, cancelled, refused]
           properties: {total: {type: integer}, waiting: {type: integer}, moving: {type: integer}, promoted: {type: integer}, purged: {type: integer}, cancelled: {type: integer}, refused: {type: integer}}
         progress: {type: object, properties: {bytes: {type: integer}, totalBytes: {type: integer}, fraction: {type: number, description: "Of the work, in which each move counts as 2.5 MB beside its bytes."}}}
+        rolledBack: {type: integer, description: How many tables a rollback of the batch has ordered back. They still count as promoted or cancelled.}
         etaSeconds: {type: [integer, "null"]}
         waitingFor: {type: [string, "null"]}
         problems:
@@ -1186,6 +1272,7 @@ components:
         - {const: unknown-placement, title: "400", description: No such placement takes tables.}
         - {const: same-shape, title: "400", description: The table has that placement and shard count already.}
         - {const: bad-plan, title: "400", description: Some lines of the plan must change.}
+        - {const: invalid-by, title: "400", description: "`by` must be `requests` or `bytes`."}
         - {const: token-missing, title: "401", description: There is no bearer token.}
         - {const: token-invalid, title: "401", description: The token is unknown or revoked.}
         - {const: forbidden, title: "403", description: The token's role or prefix does not allow this.}
@@ -1224,6 +1311,7 @@ components:
         - {const: body-too-large, title: "413", description: The body is over this call's limit.}
         - {const: path-too-long, title: "414", description: The request's first line is over 8 KiB.}
         - {const: wrong-site, title: "421", description: The request named another site.}
+        - {const: rate-limited, title: "429", description: The token is over its rate. Nothing changed. Send it again after `Retry-After` seconds.}
         - {const: overloaded, title: "429", description: Nothing changed. Send it again after `Retry-After` seconds.}
         - {const: headers-too-large, title: "431", description: The headers are over 8 KiB.}
         - {const: corrupt-document, title: "500", description: A stored document does not match its checksum. Put or delete that key.}

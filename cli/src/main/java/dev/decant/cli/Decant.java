@@ -24,6 +24,7 @@ import dev.decant.cli.verb.SiteVerbs;
 import dev.decant.cli.verb.StatusVerb;
 import dev.decant.cli.verb.TableVerbs;
 import dev.decant.cli.verb.TokenVerbs;
+import dev.decant.cli.verb.TopVerb;
 import dev.decant.cli.verb.UpgradeVerb;
 import dev.decant.cluster.ClusterCommand;
 import dev.decant.cluster.deploy.DeployCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.ScopeType;
 public final class Decant {
     private static final List<Class<?>> NOUNS = List.of(
             StatusVerb.class,
+            TopVerb.class,
             TableVerbs.class,
             DocVerbs.class,
             MoveVerbs.class,

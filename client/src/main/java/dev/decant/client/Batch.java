@@ -6,6 +6,7 @@ import java.util.List;
  * The moves of one plan, as a whole.
  *
  * @param state {@code running}, {@code paused}, {@code cancelling}, {@code cancelled} or {@code done}
+ * @param rolledBack how many tables a rollback of the batch has ordered back
  * @param problems the lines whose moves were refused after the batch began
  */
 public record Batch(
@@ -13,6 +14,7 @@ public record Batch(
         String state,
         String createdAt,
         Counts moves,
+        long rolledBack,
         Progress progress,
         Double etaSeconds,
         String waitingFor,

@@ -16,6 +16,13 @@ public final class Batches {
 
     public record PlannedMove(int line, String table, Shape from, Shape to, long bytes) {}
 
+    /** What a rollback or an expiry did: the moves to follow, and the tables that it left as they are. */
+    public record Swept(List<Ordered> ordered, List<Skipped> skipped) {}
+
+    public record Ordered(String table, String id) {}
+
+    public record Skipped(String table, String reason) {}
+
     private record Goal(
             String kind,
             @Nullable String placement,
@@ -76,6 +83,16 @@ public final class Batches {
     /** Stops the moves that are not promoted yet. The others stay. */
     public Call<Batch> cancel(String name) {
         return transport.call(Request.post("batches", name, "cancel"), Batch.class);
+    }
+
+    /** Cancels the batch, and takes back each table that it has moved. Harmless to repeat. */
+    public Call<Swept> rollBack(String name) {
+        return transport.call(Request.post("batches", name, "rollback"), Swept.class);
+    }
+
+    /** Gives up the rollback of each promoted move, so that the old copies are erased now. */
+    public Call<Swept> expire(String name) {
+        return transport.call(Request.post("batches", name, "expire"), Swept.class);
     }
 
     private Call<Proposal> propose(Goal goal) {

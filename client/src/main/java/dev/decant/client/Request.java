@@ -83,7 +83,9 @@ record Request(
     boolean isSurvey() {
         return target.startsWith("/v1/plans")
                 || target.startsWith("/v1/placements")
-                || (changesSomething() && target.equals("/v1/batches"));
+                || (changesSomething()
+                        && target.startsWith("/v1/batches")
+                        && target.matches("/v1/batches(/[^/]+/(rollback|expire))?"));
     }
 
     /** Lets the server hold the answer back for so long. It must be the last parameter. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param move the latest one, or null
  * @param neverServed whether that site is sure to have acknowledged no write to it. The lack of a primary does not prove that
  * @param keySeparator null unless its keys are ordered
+ * @param bytes an estimate of one copy's size, if it was asked for and its nodes answered; otherwise null
  */
 public record Table(
         String name,
@@ -20,4 +21,5 @@ public record Table(
         List<Storage> storages,
         Move move,
         boolean neverServed,
-        @Nullable String keySeparator) {}
+        @Nullable String keySeparator,
+        @Nullable Long bytes) {}

@@ -78,6 +78,17 @@ public final class Tables {
         return transport.call(Request.get("tables", name, "usage"), Usage.class);
     }
 
+    /** The busiest first. */
+    public Call<List<Busiest>> top(Busiest.By by, int limit) {
+        return Busiest.of(transport, "tables", by, limit);
+    }
+
+    /** Like {@link #list(String)}, with each table's {@link Table#bytes}. */
+    public Listing<Table> listWithSizes(@Nullable String prefix) {
+        return new Listing<>(
+                transport, Request.get("tables").query("prefix", prefix).query("sizes", true), "tables", Table.class);
+    }
+
     public Listing<Table> list() {
         return list(null);
     }

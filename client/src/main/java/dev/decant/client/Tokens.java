@@ -13,6 +13,7 @@ public final class Tokens {
      *
      * @param role {@code reader}, {@code writer} or {@code operator}
      * @param prefix it reaches only tables whose names start so
+     * @param rate requests a second in each site, or null for any number
      * @param expiresAt null for never
      * @param token the secret, in the answer to {@link #create} and never again
      * @param everywhere in the answers to {@link #create} and {@link #revoke}: whether every site has heard
@@ -22,6 +23,7 @@ public final class Tokens {
             String name,
             String role,
             String prefix,
+            Integer rate,
             String createdAt,
             String createdBy,
             String expiresAt,
@@ -46,18 +48,30 @@ public final class Tokens {
 
     /** The prefix may be null for all tables, and the lifetime for ever. */
     public Call<Token> create(String name, String role, String prefix, Duration lifetime) {
+        return create(name, role, prefix, lifetime, null);
+    }
+
+    /** With a rate: the requests a second that it may make in each site. A batch's ops count, and so does each 4 KiB. */
+    public Call<Token> create(String name, String role, String prefix, Duration lifetime, @Nullable Integer rate) {
         record Rights(
                 String name,
                 String role,
                 String prefix,
-                @Nullable String expiresIn) {}
+                @Nullable String expiresIn,
+                @Nullable Integer rate) {}
         return transport.call(
-                Request.post("tokens").body(new Rights(name, role, prefix, Request.spell(lifetime))), Token.class);
+                Request.post("tokens").body(new Rights(name, role, prefix, Request.spell(lifetime), rate)),
+                Token.class);
     }
 
     public Call<List<Token>> list() {
         record All(List<Token> tokens) {}
         return transport.call(Request.get("tokens"), All.class).map(All::tokens);
+    }
+
+    /** The busiest first, each named as in the audit record. */
+    public Call<List<Busiest>> top(Busiest.By by, int limit) {
+        return Busiest.of(transport, "tokens", by, limit);
     }
 
     public Call<Token> revoke(String id) {

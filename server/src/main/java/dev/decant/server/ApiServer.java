@@ -2,7 +2,10 @@ package dev.decant.server;
 
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.server.access.RateDivision;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
@@ -23,7 +26,9 @@ import dev.decant.server.api.SiteRoutes;
 import dev.decant.server.api.StatusRoutes;
 import dev.decant.server.api.TableRoutes;
 import dev.decant.server.api.TokenRoutes;
+import dev.decant.server.api.TopRoutes;
 import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.TokenShares;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
@@ -35,10 +40,20 @@ import java.util.concurrent.Executors;
 final class ApiServer implements ProcessRole {
     private final SharedComponents components;
     private final ServerRole role;
+    private final TokenShares shares;
+    private final PeriodicTask settlingRates;
 
     ApiServer(SharedComponents components) {
         this.components = components;
         this.role = new ServerRole(components.ports(), components.settings(), components.store());
+        Ports ports = components.ports();
+        RateDivision rates = new RateDivision(ports.loop(), ports.metadata());
+        this.shares = new TokenShares(ports.loop(), new TopRoutes(role.usage()));
+        this.settlingRates = new PeriodicTask(
+                ports,
+                () -> RateDivision.EVERY,
+                () -> shares.settleRates(
+                        demands -> rates.exchange(components.settings().name(), demands)));
         Gauge.builder("decant.cached.tables", role::cachedTables)
                 .description("Tables whose view this server holds")
                 .register(components.meters());
@@ -57,7 +72,7 @@ final class ApiServer implements ProcessRole {
                 new DocumentRoutes(role.documents(), writes, parser),
                 new OpsRoutes(loop, writes, parser, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents()),
-                new TableRoutes(role.tables()),
+                new TableRoutes(role.tables(), components.ports()),
                 new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),
                 new BatchRoutes(role.batches(), role.plans()),
@@ -69,11 +84,18 @@ final class ApiServer implements ProcessRole {
                 new StatusRoutes(loop, components.settings(), components.reports(), components.nodes(), role.repairs()),
                 new SiteRoutes(loop, components.settings(), components.reports(), role.repairs()),
                 new NodeRoutes(components.settings(), components.nodes()),
+                new TopRoutes(role.usage()),
                 new PageRoutes());
     }
 
     @Override
+    public TokenShares shares() {
+        return shares;
+    }
+
+    @Override
     public void start() {
+        settlingRates.start();
         role.start();
         components.nodes().routine().start();
     }
@@ -86,6 +108,7 @@ final class ApiServer implements ProcessRole {
     @Override
     public CompletableFuture<?> stop() {
         components.nodes().routine().stop();
+        settlingRates.stop();
         return role.stop();
     }
 }

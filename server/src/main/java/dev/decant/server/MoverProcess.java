@@ -5,7 +5,9 @@ import dev.decant.operations.role.MoverRole;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.server.access.RateDivision;
 import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.TokenShares;
 import dev.decant.server.monitoring.NodeGauges;
 import dev.decant.server.monitoring.SiteGauges;
 import dev.decant.server.monitoring.SiteReports;
@@ -20,6 +22,8 @@ final class MoverProcess implements ProcessRole {
     private final SiteGauges gauges;
     private final PeriodicTask reporting;
     private final PeriodicTask watchingNodes;
+    private final RateDivision rates;
+    private final TokenShares shares;
     private boolean reachesCatalog;
 
     MoverProcess(SharedComponents components) {
@@ -28,6 +32,8 @@ final class MoverProcess implements ProcessRole {
         role = new MoverRole(ports, components.settings(), components.store(), components.moverPlugin());
         sites = components.settings().siteRegistry();
         reports = components.reports();
+        rates = new RateDivision(ports.loop(), ports.metadata());
+        shares = new TokenShares(ports.loop(), new TokenShares.Ledger() {});
         gauges = new SiteGauges(ports.loop(), components.settings().site(), components.meters());
         reporting =
                 new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);
@@ -43,12 +49,18 @@ final class MoverProcess implements ProcessRole {
         return reports.processes()
                 .whenComplete((read, failure) -> reachesCatalog = failure == null)
                 .thenCompose(reports::publish)
-                .thenCompose(published -> reports.read().thenAcceptBoth(role.agreement(), gauges::show));
+                .thenCompose(published -> rates.divide())
+                .thenCompose(divided -> reports.read().thenAcceptBoth(role.agreement(), gauges::show));
     }
 
     @Override
     public List<RouteGroup> routes() {
         return List.of();
+    }
+
+    @Override
+    public TokenShares shares() {
+        return shares;
     }
 
     @Override

@@ -1,12 +1,15 @@
 package dev.decant.server;
 
 import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.TokenShares;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What tells an API server from a mover. All is called on the loop. */
 interface ProcessRole {
     List<RouteGroup> routes();
+
+    TokenShares shares();
 
     void start();
 

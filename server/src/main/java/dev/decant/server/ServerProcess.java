@@ -86,7 +86,8 @@ public final class ServerProcess {
                 new Routes(groups, components.upgrade()),
                 components.authorizer(),
                 traffic,
-                Runtime.getRuntime().maxMemory());
+                Runtime.getRuntime().maxMemory(),
+                processRole.shares());
         ProcessHealth.Who who = new ProcessHealth.Who(
                 components.config().name(), role.toString(), components.config().url());
         this.health = new ProcessHealth(

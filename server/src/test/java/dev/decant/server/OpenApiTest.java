@@ -69,6 +69,7 @@ class OpenApiTest {
                             "/v1/tables/{table}/moves/{id}/expire",
                             "/v1/batches",
                             "/v1/batches/{name}/cancel",
+                            "/v1/batches/{name}/rollback",
                             "/v1/plans",
                             "/v1/retirements",
                             "/v1/tokens/{id}");

@@ -50,6 +50,7 @@ final class BatchText {
                                         n.purged(),
                                         n.cancelled(),
                                         n.refused()))
+                .field("rolled back", batch.rolledBack() == 0 ? null : Units.count(batch.rolledBack(), "table"))
                 .row("progress", progress(batch))
                 .field("ETA", batch.hasEnded() ? null : Units.seconds(batch.etaSeconds()))
                 .field("waiting for", batch.waitingFor());
@@ -62,7 +63,7 @@ final class BatchText {
         for (Batch batch : batches) {
             columns.row(
                     batch.name(),
-                    batch.state(),
+                    batch.state() + (batch.rolledBack() == 0 ? "" : ", rolled back"),
                     promoted(batch),
                     progress(batch),
                     Units.seconds(batch.etaSeconds()),

@@ -12,7 +12,8 @@ import picocli.CommandLine.Parameters;
 
                 Examples:
                   decant batch list
-                  decant batch watch archive-20270104-1200""")
+                  decant batch watch archive-20270104-1200
+                  decant batch rollback archive-20270104-1200 --wait""")
 public final class BatchVerbs {
     @Command(aliases = "ls", description = "List batches, newest first.")
     void list(@Mixin CommandSession session) {
@@ -59,6 +60,32 @@ public final class BatchVerbs {
             Batch batch = batches(change).cancel(name).execute();
             change.show(watch.isAsked() ? follow(change, watch, name) : batch, BatchText::details);
         }
+    }
+
+    @Command(description = "Take every table of a batch back to where it was, and cancel the rest. No write is lost.")
+    void rollback(
+            @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
+            @Mixin ProgressWatcher.IfAsked watch,
+            @Mixin ChangeSession.Destructive change) {
+        if (change.proceedsTo(
+                "roll back " + promotedMoves(change, name) + ", and cancel " + unfinishedMoves(change, name))) {
+            new SweptBatch(change, batches(change).rollBack(name).execute()).reportRollback(watch);
+        }
+    }
+
+    @Command(description = "Erase the old copies of its promoted moves now, and give up their rollback.")
+    void expire(
+            @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
+            @Mixin ProgressWatcher.IfAsked watch,
+            @Mixin ChangeSession.Destructive change) {
+        if (change.proceedsTo("erase the old copies of " + promotedMoves(change, name) + " of " + name
+                + ", and give up their rollback")) {
+            new SweptBatch(change, batches(change).expire(name).execute()).reportExpiry(watch);
+        }
+    }
+
+    private static String promotedMoves(CommandSession session, String name) {
+        return Units.count(batches(session).get(name).execute().moves().promoted(), "promoted move");
     }
 
     static void report(CommandSession session, ProgressWatcher.IfAsked watch, Batch batch) {

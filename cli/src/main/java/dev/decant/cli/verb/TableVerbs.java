@@ -84,7 +84,8 @@ public final class TableVerbs {
             @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Only names that start so.") String prefix,
             @Mixin LimitOption limit,
             @Mixin CommandSession session) {
-        session.show(limit.of(session.client().tables().list(prefix), session.terminal()), TableVerbs::summary);
+        session.show(
+                limit.of(session.client().tables().listWithSizes(prefix), session.terminal()), TableVerbs::summary);
     }
 
     @Command(
@@ -204,11 +205,16 @@ public final class TableVerbs {
     }
 
     private static Columns summary(List<Table> tables) {
-        var columns = Columns.headed("TABLE", "PRIMARY", "COPIES", "LATEST MOVE");
+        var columns = Columns.headed("TABLE", "PRIMARY", "SIZE", "COPIES", "LATEST MOVE");
         for (Table table : tables) {
             Move move = table.move();
             String latest = move == null ? null : MoveText.state(move) + ", " + MoveText.route(move);
-            columns.row(table.name(), primary(table), table.storages().size(), latest);
+            columns.row(
+                    table.name(),
+                    primary(table),
+                    Units.bytes(table.bytes()),
+                    table.storages().size(),
+                    latest);
         }
         return columns;
     }

@@ -9,17 +9,30 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "token", description = "Create, list and revoke tokens.", footer = """
 
                 Examples:
-                  decant token create storefront --role reader --prefix reviews: --expires-in 90d > token
+                  decant token create storefront --role reader --prefix reviews: --rate 500 --expires-in 90d > token
                   decant token revoke storefront""")
 public final class TokenVerbs {
     private static final String VALID = "valid";
+
+    /** Reads {@code 500} or {@code 500/s}. */
+    static final class PerSecond implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            if (!text.matches("[1-9][0-9]{0,8}(/s)?")) {
+                throw new TypeConversionException("'" + text + "' is not a number of requests a second, such as 500");
+            }
+            return Integer.valueOf(text.replace("/s", ""));
+        }
+    }
 
     @Command(description = "Create a token, and print it. It cannot be shown again.")
     void create(
@@ -34,6 +47,13 @@ public final class TokenVerbs {
                     String prefix,
             @Option(names = "--expires-in", paramLabel = "DURATION", description = "At most 366d (default: never).")
                     Duration lifetime,
+            @Option(
+                            names = "--rate",
+                            paramLabel = "N",
+                            converter = PerSecond.class,
+                            description =
+                                    "Requests a second in each site. Each op of a batch counts, or each 4 KiB (default: no limit).")
+                    Integer rate,
             @Mixin ChangeSession change) {
         if ("".equals(prefix)) {
             // As from a shell variable that is not set.
@@ -41,7 +61,7 @@ public final class TokenVerbs {
         }
         var tokens = change.client().tokens();
         if (change.proceedsTo("create the " + role + " token " + name + " for " + reach(prefix))) {
-            Token token = tokens.create(name, role, prefix, lifetime).execute();
+            Token token = tokens.create(name, role, prefix, lifetime, rate).execute();
             change.terminal().note("Created token " + token.id() + ". Keep it now: only its hash is stored.");
             change.show(token, Token::token);
         }
@@ -79,13 +99,14 @@ public final class TokenVerbs {
     }
 
     private static Columns summary(List<Token> tokens) {
-        var columns = Columns.headed("ID", "NAME", "ROLE", "REACH", "CREATED", "BY", "EXPIRES", "STATE");
+        var columns = Columns.headed("ID", "NAME", "ROLE", "REACH", "RATE", "CREATED", "BY", "EXPIRES", "STATE");
         for (Token t : tokens) {
             columns.row(
                     t.id(),
                     t.name(),
                     t.role(),
                     reach(t.prefix()),
+                    t.rate() == null ? null : t.rate() + "/s",
                     t.createdAt(),
                     t.createdBy(),
                     requireNonNullElse(t.expiresAt(), "never"),

@@ -9,16 +9,19 @@ import dev.decant.operations.batch.MoveBatch.Header;
 import dev.decant.operations.batch.MoveBatch.Progress;
 import dev.decant.operations.plan.DurationEstimate;
 import dev.decant.operations.plan.MovePlan;
+import dev.decant.operations.tables.MoveCommands;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** What operators do with batches, through any server. */
@@ -28,8 +31,10 @@ public final class BatchCommands {
     private final Catalog catalog;
     private final StorageSizer sizer;
     private final BatchStore batchStore;
+    private final MoveCommands moves;
 
-    public BatchCommands(Ports ports, Settings settings, Catalog catalog, StorageSizer sizer) {
+    public BatchCommands(Ports ports, Settings settings, Catalog catalog, StorageSizer sizer, MoveCommands moves) {
+        this.moves = moves;
         this.ports = ports;
         this.settings = settings;
         this.catalog = catalog;
@@ -102,6 +107,46 @@ public final class BatchCommands {
         return steer(name, desired -> DesiredState.CANCEL);
     }
 
+    /** Cancels what is left of the batch, and orders each table that it has moved back, unless that was moved again. */
+    public CompletableFuture<BatchSweep.Outcome> rollBack(String name, String by) {
+        BatchSweep sweep = new BatchSweep(moves);
+        // The cancel comes first, so that no further move leaves the queue behind the sweep.
+        return cancel(name)
+                .thenCompose(cancelled -> sweep(name, sweep, line -> sweep.rollBack(line, by)))
+                .thenCompose(swept -> sweep.orderedCount() == 0
+                        ? Async.done()
+                        : batchStore.noteRolledBack(name, sweep.orderedCount()))
+                .thenCompose(noted -> status(name))
+                .thenApply(sweep::outcome);
+    }
+
+    /** Gives up the old copy of each move that is promoted by now. */
+    public CompletableFuture<BatchSweep.Outcome> expire(String name) {
+        BatchSweep sweep = new BatchSweep(moves);
+        return sweep(name, sweep, sweep::expire)
+                .thenCompose(swept -> batchStore.noteExpired(name))
+                .thenCompose(swept -> status(name))
+                .thenApply(sweep::outcome);
+    }
+
+    private CompletableFuture<Void> sweep(
+            String name, BatchSweep sweep, Function<MoveCommands.Started, CompletableFuture<?>> action) {
+        return known(name)
+                .thenCompose(plans -> Async.forEach(
+                        plans,
+                        1,
+                        plan -> batchStore
+                                .items(plan.header())
+                                .thenCompose(
+                                        items -> items.size() < plan.header().moves()
+                                                ? batchStore.itemsOfAnySite(plan.header())
+                                                : CompletableFuture.completedFuture(items))
+                                .thenCompose(items -> sweep.over(
+                                        new BatchItemExecutor(settings, catalog, moves, plan.header()),
+                                        items,
+                                        action))));
+    }
+
     /** A name that is unknown here may have been applied in another site a moment ago, so they are asked too. */
     private CompletableFuture<List<MoveBatch>> plansOf(String name) {
         return batchStore
@@ -162,7 +207,7 @@ public final class BatchCommands {
                 .toList();
         return batchStore
                 .open(header, items)
-                .thenApply(opened -> new MoveBatch(header, DesiredState.FIRST, Progress.before(header)));
+                .thenApply(opened -> new MoveBatch(header, DesiredState.FIRST, Progress.before(header), 0));
     }
 
     /** A desired state must build on the one that the home site knows, and counts only once that site has it. */
@@ -176,7 +221,8 @@ public final class BatchCommands {
                     : batchStore
                             .setDesired(name, desired)
                             .thenCompose(written -> atHome(plans))
-                            .thenApply(heard -> new MoveBatch(batch.header(), desired, batch.progress()));
+                            .thenApply(heard ->
+                                    new MoveBatch(batch.header(), desired, batch.progress(), batch.rolledBack()));
         });
     }
 

@@ -62,6 +62,8 @@ final class BatchDriver {
 
     private DesiredState obeyed;
     private long reports;
+    private long expiry;
+    private long expiryNotedAt;
 
     BatchDriver(
             Ports ports,
@@ -92,6 +94,16 @@ final class BatchDriver {
 
     boolean drives(Plan plan) {
         return plan.isIn(turn) && header.equals(plan.batch().header());
+    }
+
+    /** After an operator's expiry the purges come soon, and not when the retention would have ended. */
+    void noteExpiry(long latest) {
+        if (latest != expiry) {
+            expiry = latest;
+            expiryNotedAt = ports.loop().nanos();
+            retained.clear();
+            in(Stage.PROMOTED).forEach(item -> lookAgain(item, Duration.ZERO));
+        }
     }
 
     CompletableFuture<Void> round(MoveBatch batch) {
@@ -223,7 +235,13 @@ final class BatchDriver {
                 .thenCompose(looked -> store(move(purged, Stage.PURGED)))
                 .whenComplete((stored, failure) -> due.stream()
                         .filter(item -> requireNonNull(items.get(item.table())).stage() == Stage.PROMOTED)
-                        .forEach(item -> lookAgain(item, item.move().retain().dividedBy(16))));
+                        .forEach(item -> lookAgain(item, betweenLooksAt(item))));
+    }
+
+    private Duration betweenLooksAt(BatchItem item) {
+        Duration usual = item.move().retain().dividedBy(16);
+        Duration soon = Duration.ofNanos(ports.loop().nanos() - expiryNotedAt).dividedBy(4);
+        return expiry != 0 && soon.compareTo(usual) < 0 ? soon : usual;
     }
 
     private void lookAgain(BatchItem item, Duration after) {

@@ -58,7 +58,11 @@ final class BatchItemExecutor {
     }
 
     CompletableFuture<Boolean> isOrdered(BatchItem item) {
-        return moves.isStarted(item.move().table(), requestOf(item));
+        return findMove(item).thenApply(Optional::isPresent);
+    }
+
+    CompletableFuture<Optional<MoveCommands.Started>> findMove(BatchItem item) {
+        return moves.findStarted(item.move().table(), requestOf(item));
     }
 
     private MoveRequest requestOf(BatchItem item) {

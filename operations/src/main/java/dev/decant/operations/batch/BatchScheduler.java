@@ -183,7 +183,11 @@ public final class BatchScheduler implements BatchGate {
             return Async.done();
         }
         BatchDriver driver = drivers.get(batch.header().id());
-        return driver != null && driver.drives(plan) ? driver.round(batch) : takeUp(plan);
+        if (driver == null || !driver.drives(plan)) {
+            return takeUp(plan);
+        }
+        driver.noteExpiry(plan.expiry());
+        return driver.round(batch);
     }
 
     /** The turn comes first: the driver before may store more items until then, and order their moves. */

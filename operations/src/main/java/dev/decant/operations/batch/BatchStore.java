@@ -34,8 +34,11 @@ final class BatchStore {
         }
     }
 
-    /** @param finished whether its last report is in, so that it needs no driver any more */
-    record Plan(MoveBatch batch, Optional<Turn> turn, boolean finished) {
+    /**
+     * @param finished whether its last report is in, so that it needs no driver any more
+     * @param expiry changes each time that an operator has expired its moves, and is 0 before
+     */
+    record Plan(MoveBatch batch, Optional<Turn> turn, boolean finished, long expiry) {
         boolean isIn(Turn other) {
             return turn.equals(Optional.of(other));
         }
@@ -46,6 +49,8 @@ final class BatchStore {
     private static final String HEADER = " header";
     private static final String PROGRESS = " progress";
     private static final String DESIRED = " wish";
+    private static final String ROLLED_BACK = " rolled-back";
+    private static final String EXPIRED = " expired";
     private static final String TURN = " turn";
     private static final int LINES_PER_READ = 8;
     private static final int PAGES_SETTLED_AT_ONCE = 8;
@@ -114,6 +119,14 @@ final class BatchStore {
 
     CompletableFuture<Void> setDesired(String name, DesiredState desired) {
         return write(name + DESIRED, desired.count(), NOTHING);
+    }
+
+    CompletableFuture<Void> noteRolledBack(String name, int tables) {
+        return write(name + ROLLED_BACK, tables, NOTHING);
+    }
+
+    CompletableFuture<Void> noteExpired(String name) {
+        return write(name + EXPIRED, ports.loop().wallMicros() / 1000, NOTHING);
     }
 
     /** Stamped so that no earlier driver's report replaces it, however late, and so that a batch that has ended stays so. */
@@ -206,10 +219,14 @@ final class BatchStore {
                                 .map(line -> new DesiredState(line.stamp()))
                                 .orElse(DesiredState.FIRST),
                         report.map(line -> RecordCodec.read(line.value(), Progress::read))
-                                .orElse(Progress.before(header))),
+                                .orElse(Progress.before(header)),
+                        lines.apply(header.name() + ROLLED_BACK)
+                                .map(MetadataRow::stamp)
+                                .orElse(0L)),
                 lines.apply(header.id() + TURN)
                         .map(line -> new Turn(line.stamp(), RecordCodec.read(line.value(), RecordCodec.In::text))),
-                report.filter(line -> line.stamp() == LAST_REPORT).isPresent());
+                report.filter(line -> line.stamp() == LAST_REPORT).isPresent(),
+                lines.apply(header.name() + EXPIRED).map(MetadataRow::stamp).orElse(0L));
     }
 
     private static MetadataPartition itemsOf(Header header) {

@@ -9,8 +9,12 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** One batch as a site sees it: what was applied, what operators want of it now, and how far it has come. */
-public record MoveBatch(Header header, DesiredState desired, Progress progress) {
+/**
+ * One batch as a site sees it: what was applied, what operators want of it now, and how far it has come.
+ *
+ * @param rolledBack how many of its tables a rollback of the batch has ordered back
+ */
+public record MoveBatch(Header header, DesiredState desired, Progress progress, long rolledBack) {
 
     /** @param origin where the plan was applied */
     public record Header(String name, String digest, Order.Origin origin, int moves, long bytes) {
@@ -177,7 +181,7 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress) 
                 header.origin(),
                 header.moves() + rival.header.moves(),
                 header.bytes() + rival.header.bytes());
-        return new MoveBatch(both, desired, progress.plus(rival.progress));
+        return new MoveBatch(both, desired, progress.plus(rival.progress), rolledBack);
     }
 
     public boolean hasEnded() {

@@ -91,7 +91,7 @@ public final class ServerRole {
                 new TableSurveyor(ports, settings, sizer, usage),
                 placements,
                 new BackgroundControl(ports, settings.limits(), settings.site()));
-        batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer);
+        batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer, moves);
     }
 
     public void start() {
@@ -120,6 +120,10 @@ public final class ServerRole {
 
     public Documents documents() {
         return documents;
+    }
+
+    public TableUsage usage() {
+        return usage;
     }
 
     public TableCommands tables() {

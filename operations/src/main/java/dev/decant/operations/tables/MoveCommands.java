@@ -33,6 +33,9 @@ public final class MoveCommands {
     /** How many moves one page of a filtered listing looks at. */
     private static final int LISTING_SCAN = 1000;
 
+    /** A move, and the latest of its table, which may be the same. */
+    public record Started(MoveStatus move, MoveStatus latest) {}
+
     private final Ports ports;
     private final CatalogAccess catalogAccess;
     private final TableCommandQueue commandQueue;
@@ -101,15 +104,16 @@ public final class MoveCommands {
                 });
     }
 
-    /** Whether a request with this one's idempotency key has ordered a move. */
-    public CompletableFuture<Boolean> isStarted(TableRef table, MoveRequest request) {
+    /** The move that a request with this one's idempotency key has ordered, if any. */
+    public CompletableFuture<Optional<Started>> findStarted(TableRef table, MoveRequest request) {
         return commandQueue
                 .look(table.name())
                 .thenCompose(facts -> table.in(facts)
                         .map(incarnation -> commandQueue
                                 .findRepeated(facts, keyOf(incarnation.number(), request), any -> true)
-                                .thenApply(Optional::isPresent))
-                        .orElse(CompletableFuture.completedFuture(false)));
+                                .thenApply(found -> found.map(move -> new Started(
+                                        brief(facts, move), brief(facts, incarnation.latestMove(settings.sites()))))))
+                        .orElse(CompletableFuture.completedFuture(Optional.empty())));
     }
 
     private static String keyOf(int incarnation, MoveRequest request) {

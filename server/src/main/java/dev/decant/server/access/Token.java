@@ -1,5 +1,6 @@
 package dev.decant.server.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that is known of a token but its secret.
  *
+ * @param rate see {@link Grant}
  * @param expiresAt null for never
  */
 public record Token(
@@ -14,6 +16,7 @@ public record Token(
         String name,
         Role role,
         String prefix,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer rate,
         Instant createdAt,
         String createdBy,
         @Nullable Instant expiresAt,
@@ -30,10 +33,10 @@ public record Token(
     }
 
     Grant grant() {
-        return new Grant(name + " (" + id + ")", role, prefix);
+        return new Grant(name + " (" + id + ")", role, prefix, rate);
     }
 
     Token revoke() {
-        return new Token(id, name, role, prefix, createdAt, createdBy, expiresAt, true);
+        return new Token(id, name, role, prefix, rate, createdAt, createdBy, expiresAt, true);
     }
 }

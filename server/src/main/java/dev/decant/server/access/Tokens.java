@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tokens {
     /** Only valid ones count. All are read at once, so that no stranger can make a server read more often. */
-    private static final int MOST = 4096;
+    public static final int MOST = 4096;
 
     public static final MetadataPartition PARTITION = MetadataPartition.everywhere("tokens");
 
@@ -60,7 +60,16 @@ public final class Tokens {
     private static final Optional<Grant> BOOTSTRAP = Optional.of(new Grant("bootstrap", Role.OPERATOR, ""));
 
     /** @param lifetime empty for ever */
-    public record Request(String name, Role role, String prefix, Optional<Duration> lifetime) {}
+    public record Request(
+            String name,
+            Role role,
+            String prefix,
+            Optional<Duration> lifetime,
+            @Nullable Integer rate) {
+        public Request(String name, Role role, String prefix, Optional<Duration> lifetime) {
+            this(name, role, prefix, lifetime, null);
+        }
+    }
 
     /**
      * @param secret is shown once, and stored nowhere
@@ -161,6 +170,7 @@ public final class Tokens {
                 request.name(),
                 request.role(),
                 request.prefix(),
+                request.rate(),
                 now,
                 issuer.actor(),
                 request.lifetime().map(now::plus).orElse(null),

@@ -84,9 +84,14 @@ final class BatchOpExecutor {
                 proceedAfter(results.get(written));
                 return;
             }
-            call.countOp(result.status());
+            int before = answer.size();
             result.rest().accept(answer.add((written == 0 ? "{\"status\":" : ",{\"status\":") + result.status() + ","));
             answer.add("}");
+            BatchOp op = ops.get(written);
+            call.countOp(
+                    result.status(),
+                    result.status() == 200 ? op.table().name() : null,
+                    (long) op.bytes() + answer.size() - before);
             results.set(written++, null);
         }
         if (written == ops.size()) {

@@ -1,6 +1,8 @@
 package dev.decant.server.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.decant.operations.batch.BatchCommands;
+import dev.decant.operations.batch.BatchSweep;
 import dev.decant.operations.batch.InvalidPlan;
 import dev.decant.operations.batch.MoveBatch;
 import dev.decant.operations.batch.PlanValidator;
@@ -63,6 +65,7 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements 
             String state,
             Instant createdAt,
             MoveBatch.Counts moves,
+            long rolledBack,
             Progress progress,
             @Nullable Long etaSeconds,
             @Nullable String waitingFor,
@@ -73,10 +76,17 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements 
                     batch.state().toString(),
                     Instant.ofEpochMilli(batch.header().origin().micros() / 1000),
                     batch.progress().moves(),
+                    batch.rolledBack(),
                     new Progress(batch.progress().bytes(), batch.header().bytes(), batch.fraction()),
                     batch.progress().etaSeconds().orElse(null),
                     batch.progress().waitingFor().orElse(null),
                     batch.progress().problems());
+        }
+    }
+
+    record Swept(@JsonUnwrapped Shown batch, List<BatchSweep.Ordered> ordered, List<BatchSweep.Skipped> skipped) {
+        static Reply reply(BatchSweep.Outcome outcome) {
+            return Reply.json(202, new Swept(Shown.of(outcome.batch()), outcome.ordered(), outcome.skipped()));
         }
     }
 
@@ -89,6 +99,18 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements 
                 .actingOnEveryRepeat()
                 .withoutBody();
         routes.post("/v1/batches/{name}/resume", Role.OPERATOR, answer(202, batches::resume))
+                .actingOnEveryRepeat()
+                .withoutBody();
+        routes.post(
+                        "/v1/batches/{name}/rollback",
+                        Role.OPERATOR,
+                        call -> batches.rollBack(call.path("name"), call.grant().actor())
+                                .thenApply(Swept::reply))
+                .withoutBody();
+        routes.post(
+                        "/v1/batches/{name}/expire",
+                        Role.OPERATOR,
+                        call -> batches.expire(call.path("name")).thenApply(Swept::reply))
                 .actingOnEveryRepeat()
                 .withoutBody();
         routes.post("/v1/batches/{name}/cancel", Role.OPERATOR, answer(202, batches::cancel))

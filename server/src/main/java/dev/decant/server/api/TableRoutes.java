@@ -1,11 +1,14 @@
 package dev.decant.server.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.decant.mover.config.Durations;
 import dev.decant.operations.tables.TableCommands;
 import dev.decant.operations.tables.TableRequest;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
@@ -15,14 +18,17 @@ import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, showing and deleting tables. */
-public record TableRoutes(TableCommands tables) implements RouteGroup {
+public record TableRoutes(TableCommands tables, Ports ports) implements RouteGroup {
     private static final TablePrefixFilter LISTING = new TablePrefixFilter("tables");
+    private static final Duration PATIENCE_FOR_SIZES = Duration.ofSeconds(3);
+    private static final int SIZES_AT_ONCE = 32;
 
     record Shape(
             String placement,
@@ -57,6 +63,8 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
         }
     }
 
+    record Sized(@JsonUnwrapped TableJson table, @Nullable Long bytes) {}
+
     record Deleted(String name, Duration retain) {}
 
     record Retained(String name, String id, Instant deletedAt, String deletedBy, Duration retain) {
@@ -74,7 +82,7 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/tables", Role.READER, this::list)
-                .withQuery("prefix", "limit", "cursor")
+                .withQuery("prefix", "limit", "cursor", "sizes")
                 .in(Lane.LISTING)
                 .checkingPrefixItself();
         routes.get("/v1/tables/{table}", Role.READER, this::describe);
@@ -84,7 +92,36 @@ public record TableRoutes(TableCommands tables) implements RouteGroup {
     }
 
     private CompletableFuture<Reply> list(ApiCall call) {
-        return LISTING.page(call, tables::list, table -> TableJson.of(table, call.grant()));
+        // Gives each table's size. Off, since it asks the storage nodes. Turn it on for a list that a person reads. Not
+        // measured; journal 1961.
+        if (!InputValidation.flag(call, "sizes")) {
+            return LISTING.page(call, tables::list, table -> TableJson.of(table, call.grant()));
+        }
+        Map<String, Long> sizes = new HashMap<>();
+        return LISTING.page(
+                call,
+                (prefix, from, limit) -> tables.list(prefix, from, limit)
+                        .thenCompose(page -> measure(page.items(), sizes).thenApply(measured -> page)),
+                table -> new Sized(
+                        TableJson.of(table, call.grant()),
+                        sizes.get(table.table().name())));
+    }
+
+    /** The list is worth showing while storage nodes are down, so a size that does not come in time is left out. */
+    private CompletableFuture<Object> measure(List<TableStatus> page, Map<String, Long> sizes) {
+        CompletableFuture<Void> patience = Async.sleep(ports.loop(), PATIENCE_FOR_SIZES);
+        return CompletableFuture.anyOf(
+                patience,
+                Async.forEach(
+                        page,
+                        SIZES_AT_ONCE,
+                        table -> table.primary()
+                                .filter(inTime -> !patience.isDone())
+                                .map(primary -> Async.bestEffort(ports.capacity()
+                                        .size(primary)
+                                        .thenAccept(
+                                                bytes -> sizes.put(table.table().name(), bytes))))
+                                .orElse(Async.done())));
     }
 
     private CompletableFuture<Reply> describe(ApiCall call) {

@@ -16,13 +16,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Only an operator without a prefix gets here, so nobody can hand out more than they have. */
 public record TokenRoutes(Tokens tokens) implements RouteGroup {
     /** A token that is to last longer can do without an expiry. */
     private static final Duration LONGEST_INCARNATION = Duration.ofDays(366);
 
-    record Wanted(String name, Role role, String prefix, Duration expiresIn) {
+    record Wanted(
+            String name,
+            Role role,
+            String prefix,
+            Duration expiresIn,
+            @Nullable Integer rate) {
         Wanted {
             prefix = Objects.requireNonNullElse(prefix, "");
             if (name == null || !name.matches("[\\w .:@-]{1,64}")) {
@@ -30,6 +36,10 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
             }
             if (role == null) {
                 throw new IllegalArgumentException("give a \"role\": reader, writer or operator");
+            }
+            if (rate != null && rate < 1) {
+                throw new IllegalArgumentException(
+                        "\"rate\" must be at least 1 request a second; leave it out for no limit");
             }
             if (expiresIn != null && (expiresIn.isZero() || expiresIn.compareTo(LONGEST_INCARNATION) > 0)) {
                 throw new IllegalArgumentException("\"expiresIn\" must be from 1ms to 366d; leave it out for never");
@@ -51,8 +61,8 @@ public record TokenRoutes(Tokens tokens) implements RouteGroup {
     private CompletableFuture<Reply> issue(ApiCall call) {
         Wanted wanted = call.body(Wanted.class);
         String prefix = wanted.prefix().isEmpty() ? "" : call.table(wanted.prefix());
-        Tokens.Request request =
-                new Tokens.Request(wanted.name(), wanted.role(), prefix, Optional.ofNullable(wanted.expiresIn()));
+        Tokens.Request request = new Tokens.Request(
+                wanted.name(), wanted.role(), prefix, Optional.ofNullable(wanted.expiresIn()), wanted.rate());
         return tokens.issue(request, call.grant())
                 .thenApply(
                         issued -> Reply.json(201, new WithSecret(issued.token(), issued.secret(), issued.everywhere()))

@@ -138,9 +138,9 @@ public final class ApiCall {
         return exchange.problemOf(failure);
     }
 
-    /** A batch gets a 200 whatever becomes of its ops, so the metrics are told of each. */
-    public void countOp(int status) {
-        exchange.countOp(status);
+    /** A batch gets a 200 whatever becomes of its ops, so the metrics are told of each. Name its table if it succeeded. */
+    public void countOp(int status, @Nullable String table, long bytes) {
+        exchange.countOp(status, table, bytes);
     }
 
     /** Sends the start of a 200 in JSON, which the handler's reply will end. Done when the socket has taken it. */

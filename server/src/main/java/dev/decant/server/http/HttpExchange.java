@@ -62,6 +62,8 @@ final class HttpExchange {
     private @Nullable CompletableFuture<?> firstCheck;
     private @Nullable Grant grant;
     private @Nullable String table;
+    private TokenShares.@Nullable Use use;
+    private long sentInParts;
     private byte[] body = NO_BODY;
     private long received;
     private @Nullable Throwable refusal;
@@ -108,7 +110,9 @@ final class HttpExchange {
             connection.showedAGoodToken();
             table = listener.authorizer().authorize(grant, this);
             route.requireRoomFor(length, target);
-            return share.enter(grant, route.laneOf(target), length)
+            Route.Lane lane = route.laneOf(target);
+            use = listener.shares().admit(grant, lane);
+            return share.enter(grant, lane, length)
                     .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
         });
     }
@@ -192,10 +196,13 @@ final class HttpExchange {
         enter(Phase.WORKING);
         ApiCall call = new ApiCall(this, grant, received == body.length ? body : Arrays.copyOf(body, (int) received));
         body = NO_BODY;
-        confirmToken().thenCompose(confirmed -> answer(call)).whenComplete((reply, failure) -> {
-            share.worked(listener.now() - phaseBeganAt);
-            send(failure == null ? withRoom(reply) : replyTo(failure));
-        });
+        CompletableFuture<Void> turn = use == null ? ResourceBudget.GRANTED : use.awaitTurn();
+        turn.thenCompose(due -> confirmToken())
+                .thenCompose(confirmed -> answer(call))
+                .whenComplete((reply, failure) -> {
+                    share.worked(listener.now() - phaseBeganAt);
+                    send(failure == null ? withRoom(reply) : replyTo(failure));
+                });
     }
 
     private CompletableFuture<Reply> answer(ApiCall call) {
@@ -211,7 +218,8 @@ final class HttpExchange {
                                 : route.handler().answer(call));
     }
 
-    void countOp(int status) {
+    void countOp(int status, @Nullable String ofTable, long bytes) {
+        requireNonNull(use).countOp(ofTable, bytes);
         listener.countOp(status);
     }
 
@@ -264,6 +272,7 @@ final class HttpExchange {
             connection.send(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
         }
         enter(Phase.SENDING);
+        sentInParts += json.readableBytes();
         CompletableFuture<Void> sent = new CompletableFuture<>();
         connection.send(new DefaultHttpContent(json)).addListener(write -> {
             enter(Phase.WORKING);
@@ -277,6 +286,11 @@ final class HttpExchange {
     }
 
     private void send(Reply reply) {
+        if (use != null) {
+            use.end(reply.status(), table, received + sentInParts + reply.body().readableBytes());
+        } else if (reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+            listener.countOverRate();
+        }
         enter(Phase.SENDING);
         write(reply).addListener(write -> {
             share.release();

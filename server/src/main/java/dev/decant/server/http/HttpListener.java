@@ -53,6 +53,7 @@ public final class HttpListener {
     private final Authorizer authorizer;
     private final RequestMetrics traffic;
     private final RequestAdmission capacity;
+    private final TokenShares shares;
     private final Set<ClientConnection> connections = new HashSet<>();
     private final StrangerRoom<ClientConnection> strangers = new StrangerRoom<>();
     private final StrangerTurns turns;
@@ -74,6 +75,12 @@ public final class HttpListener {
     private boolean draining;
 
     public HttpListener(Routes routes, Authorizer authorizer, RequestMetrics traffic, long heapBytes) {
+        this(routes, authorizer, traffic, heapBytes, new TokenShares(authorizer.loop(), new TokenShares.Ledger() {}));
+    }
+
+    public HttpListener(
+            Routes routes, Authorizer authorizer, RequestMetrics traffic, long heapBytes, TokenShares shares) {
+        this.shares = shares;
         this.loop = authorizer.loop();
         this.strangerLoggedAt = loop.nanos() - LOG_STRANGERS_EVERY.toNanos();
         this.turns = new StrangerTurns(loop, strangers::isKnown);
@@ -268,6 +275,10 @@ public final class HttpListener {
         traffic.countOp(status);
     }
 
+    void countOverRate() {
+        traffic.countOverRate();
+    }
+
     void answered(Route route, boolean mayHaveWaited, int status, long nanos) {
         traffic.count(route.method().name(), route.pattern(), status, nanos);
         if (route.lane() == Route.Lane.DOCUMENT && !mayHaveWaited) {
@@ -307,6 +318,10 @@ public final class HttpListener {
 
     Authorizer authorizer() {
         return authorizer;
+    }
+
+    TokenShares shares() {
+        return shares;
     }
 
     RequestAdmission capacity() {

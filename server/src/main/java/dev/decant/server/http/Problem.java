@@ -19,6 +19,7 @@ public final class Problem extends RuntimeException {
 
     private final int status;
     private final String code;
+    private long retryAfterSeconds = 1;
 
     /** The code is stable, and the detail says what to change. */
     public Problem(int status, String code, @Nullable String detail) {
@@ -64,6 +65,11 @@ public final class Problem extends RuntimeException {
         };
     }
 
+    Problem retryAfter(long seconds) {
+        retryAfterSeconds = seconds;
+        return this;
+    }
+
     public int status() {
         return status;
     }
@@ -88,7 +94,7 @@ public final class Problem extends RuntimeException {
         Reply reply = Reply.of(status, "application/problem+json", Json.write(body));
         return switch (status) {
             case 401 -> reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-            case 429, 503 -> reply.with(HttpHeaderNames.RETRY_AFTER, "1");
+            case 429, 503 -> reply.with(HttpHeaderNames.RETRY_AFTER, Long.toString(retryAfterSeconds));
             default -> reply;
         };
     }

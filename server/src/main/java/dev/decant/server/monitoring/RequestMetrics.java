@@ -27,11 +27,15 @@ public final class RequestMetrics {
     private final MeterRegistry meters;
     private final Map<Series, Timer> timers = new HashMap<>();
     private final Map<Integer, Counter> opsByStatus = new HashMap<>();
+    private final Counter overRate;
     private final Histogram readMicros = new Histogram(2);
     private final Histogram writeMicros = new Histogram(2);
 
     public RequestMetrics(MeterRegistry meters) {
         this.meters = meters;
+        this.overRate = Counter.builder("decant.rate.limited")
+                .description("The requests that got a 429 because their token was over its rate")
+                .register(meters);
         // Prometheus sees no increase in a series' first sample, so those that alerts watch begin at zero.
         IntStream.of(200, 429, 500, 503).forEach(status -> opsByStatus.put(status, registerOps(status)));
     }
@@ -45,6 +49,10 @@ public final class RequestMetrics {
     public void count(String method, String route, int status, long nanos) {
         timers.computeIfAbsent(new Series(method, route, status), this::register)
                 .record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    public void countOverRate() {
+        overRate.increment();
     }
 
     public void countOp(int status) {

@@ -2,13 +2,9 @@ package dev.decant.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -33,42 +29,5 @@ class ResourceBudgetTest {
 
     private List<CompletableFuture<Void>> take(int count) {
         return Stream.generate(() -> budget.take("token", 1)).limit(count).toList();
-    }
-
-    private static final class ManualLoop implements ProtocolLoop {
-        private final List<Runnable> timers = new ArrayList<>();
-        private long nanos;
-
-        void pass(Duration time) {
-            nanos += time.toNanos();
-            List<Runnable> due = List.copyOf(timers);
-            timers.clear();
-            due.forEach(Runnable::run);
-        }
-
-        @Override
-        public long nanos() {
-            return nanos;
-        }
-
-        @Override
-        public long wallMicros() {
-            return 0;
-        }
-
-        @Override
-        public void after(Duration delay, Runnable task) {
-            timers.add(task);
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            task.run();
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return new Random(1);
-        }
     }
 }

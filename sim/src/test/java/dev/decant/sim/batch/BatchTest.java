@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundLimits;
+import dev.decant.operations.batch.BatchSweep;
 import dev.decant.operations.batch.InvalidPlan;
 import dev.decant.operations.batch.MoveBatch;
 import dev.decant.operations.batch.MoveBatch.Counts;
@@ -261,6 +262,77 @@ class BatchTest {
         assertThat(tablesOn("hot")).isEqualTo(counts.cancelled());
         assertThat(names())
                 .allSatisfy(name -> assertThat(table(name).storages()).hasSize(1));
+    }
+
+    @Test
+    void aRollbackFromAnotherSiteTakesBackAllButWhatHasMovedAgainOrExpired() {
+        start(1);
+        apply(EAST, allToCold().replace("retain=0s", "retain=1h"));
+        await(() -> status(WEST).state() == State.DONE);
+        String expired = table("t1").move().orElseThrow().id();
+        ask(EAST, server -> server.moves().expire("t1", expired));
+        apply(EAST, "batch later\nt0 shards=2 retain=0s");
+        world.runFor(Duration.ofSeconds(30));
+        fill("t2", 5);
+
+        BatchSweep.Outcome outcome = rollBack(WEST);
+        await(() -> tablesOn("hot") == TABLES - 2);
+
+        assertThat(outcome.skipped()).extracting(BatchSweep.Skipped::table).containsExactly("t0", "t1");
+        assertThat(status(EAST).rolledBack()).isEqualTo(TABLES - 2);
+        assertThat(rollBack(EAST).ordered()).isEqualTo(outcome.ordered());
+        assertThat(this.<Boolean>ask(
+                        EAST,
+                        server -> server.documents()
+                                .get(TableRef.named("t2"), Key.of("4"))
+                                .thenApply(Optional::isPresent)))
+                .isTrue();
+
+        // A late repeat must not undo an operator who has taken one table forward again.
+        String back = table("t3").move().orElseThrow().id();
+        ask(EAST, server -> server.moves().cancel("t3", back, true, "test"));
+        await(() -> isOn("t3", "cold"));
+        assertThat(rollBack(EAST).skipped())
+                .extracting(BatchSweep.Skipped::table)
+                .containsExactly("t0", "t1", "t3");
+
+        ask(WEST, server -> server.batches().expire("b"));
+        await(() -> names().stream()
+                .allMatch(name -> name.equals("t3") || table(name).storages().size() == 1));
+        assertThat(tablesOn("hot")).isEqualTo(TABLES - 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    @Tag("slow")
+    void aRollbackAtAnyMomentOfABatchLeavesEveryTableWhereItWas(long seed) {
+        start(seed);
+        apply(EAST, allToCold().replace("retain=0s", "retain=1h"));
+        await(() -> tablesOn("cold") > 0);
+        world.runFor(Duration.ofMillis(170 * seed));
+
+        assertThat(rollBack((int) seed % 2).skipped()).isEmpty();
+        world.runFor(Duration.ofMinutes(1));
+
+        assertThat(status(EAST).hasEnded()).isTrue();
+        assertThat(tablesOn("hot")).isEqualTo(TABLES);
+    }
+
+    @Test
+    void anExpiryPurgesThePromotedMovesAndSkipsAHeldOne() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold hold=true\nt1 placement=cold\nt2 shards=2");
+        await(() -> status(WEST).progress().moves().promoted() == 2);
+
+        BatchSweep.Outcome outcome = ask(WEST, server -> server.batches().expire("b"));
+        awaitPurged(2);
+
+        assertThat(outcome.skipped()).extracting(BatchSweep.Skipped::table).containsExactly("t0");
+        assertThat(table("t0").storages()).hasSize(2);
+    }
+
+    private BatchSweep.Outcome rollBack(int site) {
+        return ask(site, server -> server.batches().rollBack("b", "test"));
     }
 
     @Test
