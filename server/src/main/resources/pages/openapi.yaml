@@ -1138,6 +1138,7 @@ components:
             properties:
               name: {type: string}
               state: {enum: [active, retiring, retired]}
+              hosts: {type: array, items: {type: string}, description: The placements for which sites without replicas use this one.}
               replicatedUpTo: {type: [string, "null"], format: date-time, description: What it acknowledged before then is in every other site.}
               replicationAgeMillis: {type: [integer, "null"], format: int64, description: "How long ago that was, whatever any wall clock shows. Null until it has been measured."}
         waitingFor: {type: array, items: {type: string}, description: The sites that a retirement under way still needs.}

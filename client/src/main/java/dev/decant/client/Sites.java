@@ -14,7 +14,12 @@ public record Sites(String site, List<Member> sites, List<String> waitingFor) {
     /**
      * @param state {@code active}, {@code retiring} or {@code retired}
      * @param replicatedUpTo what it acknowledged before then is in every other site. Null if no such time is known
+     * @param hosts the placements in some sites, for which the other sites use this one's replicas
      */
     public record Member(
-            String name, String state, @Nullable String replicatedUpTo) {}
+            String name, String state, @Nullable String replicatedUpTo, List<String> hosts) {
+        public Member {
+            hosts = hosts == null ? List.of() : hosts;
+        }
+    }
 }

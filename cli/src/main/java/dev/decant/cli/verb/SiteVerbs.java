@@ -7,6 +7,7 @@ import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Sites;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -39,7 +40,10 @@ public final class SiteVerbs {
         if (!leaving.stream().map(Sites.Member::name).toList().containsAll(names)) {
             throw ExitCode.REFUSED.because("there is no such site. `decant site list` names them");
         }
-        String losses = leaving.stream().map(SiteVerbs::atRisk).collect(joining(", and "));
+        String losses = Stream.concat(
+                        leaving.stream().map(SiteVerbs::atRisk),
+                        leaving.stream().flatMap(SiteVerbs::hosted))
+                .collect(joining(", and "));
         if (!change.proceedsTo(
                 "retire " + String.join(" and ", names) + ", which cannot be undone and may lose " + losses)) {
             return;
@@ -65,6 +69,13 @@ public final class SiteVerbs {
         return site.replicatedUpTo() == null
                 ? "any write that " + site.name() + " acknowledged"
                 : "what " + site.name() + " acknowledged after " + site.replicatedUpTo();
+    }
+
+    private static Stream<String> hosted(Sites.Member site) {
+        return site.hosts().stream()
+                .map(placement ->
+                        "what other sites wrote there to placement %s, or all its tables if it has no other site"
+                                .formatted(placement));
     }
 
     private static Columns summary(Sites sites) {

@@ -134,7 +134,7 @@ public final class BarrierRepair {
     private CompletableFuture<Void> requireServed(TableIncarnation incarnation, String site) {
         return incarnation
                 .primary()
-                .map(primary -> Copies.forEachShard(
+                .map(primary -> copies.forEachRemainingShard(
                         primary, shard -> copies.replicas().marks().ofFilled(site, shard)))
                 .orElseGet(Async::done);
     }

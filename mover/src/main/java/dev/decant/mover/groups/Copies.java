@@ -197,7 +197,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
         return Async.forEach(
                 old,
                 1,
-                storage -> forEachShard(
+                storage -> forEachRemainingShard(
                         storage,
                         shard -> replicas.answering(site, shard)
                                 .thenCompose(answers -> Async.map(
@@ -212,8 +212,12 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     private CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, String site) {
         Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0);
-        return replicas.hostOf(keeper, site)
-                .thenCompose(host -> replicas.errands().run(holder, TransferCalls.CARRY, carry.into(host), () -> true))
+        return replicas.isGone(keeper)
+                .thenCompose(isGone -> isGone
+                        ? CompletableFuture.completedFuture(Outcome.DONE)
+                        : replicas.hostOf(keeper, site)
+                                .thenCompose(host -> replicas.errands()
+                                        .run(holder, TransferCalls.CARRY, carry.into(host), () -> true)))
                 .thenAccept(carried -> {
                     if (carried.rows() > 0) {
                         replicas.store()
@@ -265,6 +269,11 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     public static List<Storage> live(TableIncarnation incarnation, String site) {
         return incarnation.orMaybeServed(incarnation.viewIn(site).live());
+    }
+
+    /** Does nothing if all of the storage's sites are retired. */
+    public CompletableFuture<Void> forEachRemainingShard(Storage storage, Function<Shard, CompletableFuture<?>> work) {
+        return replicas.isGone(storage).thenCompose(isGone -> isGone ? Async.done() : forEachShard(storage, work));
     }
 
     public static CompletableFuture<Void> forEachShard(Storage storage, Function<Shard, CompletableFuture<?>> work) {

@@ -2,6 +2,7 @@ package dev.decant.server.api;
 
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.agreement.RepairWatermark;
+import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.sites.SiteFacts;
@@ -36,12 +37,14 @@ public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports repor
     /**
      * @param replicatedUpTo what it acknowledged before then is in every other site
      * @param replicationAgeMillis how long ago that was, whatever any wall clock shows
+     * @param hosts the placements for which other sites use its replicas
      */
     record ShownSite(
             String name,
             String state,
             @Nullable Instant replicatedUpTo,
-            @Nullable Long replicationAgeMillis) {}
+            @Nullable Long replicationAgeMillis,
+            List<String> hosts) {}
 
     record SiteList(String site, List<ShownSite> sites, List<String> waitingFor) {}
 
@@ -92,6 +95,13 @@ public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports repor
                 site,
                 state,
                 replicated.upTo().orElse(null),
-                replicated.age().map(Duration::toMillis).orElse(null));
+                replicated.age().map(Duration::toMillis).orElse(null),
+                settings.placements().all().stream()
+                        .filter(it -> it.sites().stream()
+                                .filter(settings.sites()::contains)
+                                .limit(1)
+                                .anyMatch(site::equals))
+                        .map(Placement::shortName)
+                        .toList());
     }
 }
