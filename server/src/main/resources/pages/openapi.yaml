@@ -834,7 +834,7 @@ paths:
       tags: [Watching]
       operationId: listNodes
       summary: List the storage nodes of every site
-      description: Of the rings that run Decant's own nodes. A node that has been silent for 12 s is down, also if it is only cut off from this site.
+      description: A node that does not answer is down, also if it is only cut off from this site.
       x-role: reader
       responses:
         "200":
@@ -846,6 +846,96 @@ paths:
                 required: [nodes]
                 properties:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - {name: dryRun, in: query, description: "Check it and say what it would copy, but change nothing.", schema: {type: boolean}}
+    put:
+      tags: [Sites]
+      operationId: addNode
+      summary: Add a storage node
+      description: It takes its share of the ring's replicas once it answers. For a node that is being drained, this ends the drain.
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [site, ring, address]
+              properties:
+                site: {type: string}
+                ring: {type: string}
+                address: {type: string, description: "`HOST:PORT`, as in the node's configuration."}
+                rack: {type: string, description: By default the one in its configuration.}
+      responses:
+        "200":
+          description: What a dry run would do.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeChange"}}}
+        "202":
+          description: Its `stage` is `settled` once it has its share.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeChange"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Sites]
+      operationId: removeNode
+      summary: Remove a node that is drained or down
+      description: Its replicas are rebuilt elsewhere, and it never votes again.
+      x-role: operator
+      parameters:
+        - {name: acceptLoss, in: query, description: Also if it may have the last copy of an acknowledged write., schema: {type: boolean}}
+      responses:
+        "200":
+          description: What a dry run would do.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeChange"}}}
+        "202":
+          description: It is listed until its last replica has a successor.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeChange"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{name}/drain:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - {name: dryRun, in: query, description: "Check it and say what it would copy, but change nothing.", schema: {type: boolean}}
+    post:
+      tags: [Sites]
+      operationId: drainNode
+      summary: Move all replicas off a node
+      x-role: operator
+      responses:
+        "200":
+          description: What a dry run would do.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeChange"}}}
+        "202":
+          description: Once it shows `drained` it may be switched off.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeChange"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/groups:
+    get:
+      tags: [Watching]
+      operationId: listGroups
+      summary: List the groups, the catalog's too, and their replicas
+      x-role: reader
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups, cursor]
+                properties:
+                  groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
+                  cursor: {$ref: "#/components/schemas/Cursor"}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -1144,17 +1234,48 @@ components:
         waitingFor: {type: array, items: {type: string}, description: The sites that a retirement under way still needs.}
     Node:
       type: object
-      required: [name, site, ring, state, usedBytes, freeBytes, requestsPerSecond, pendingCompactions, filesSetAside]
+      required: [name, site, ring, rack, state, stage, replicas, usedBytes, freeBytes, requestsPerSecond, pendingCompactions, filesSetAside]
       properties:
         name: {type: string}
         site: {type: string}
         ring: {type: string}
-        state: {enum: [up, catching-up, down]}
+        rack: {type: string}
+        state: {enum: [up, catching-up, down, draining, drained]}
+        stage: {enum: [expected, arriving, settled, draining, drained, removed], description: "Where it is on its way in or out, whether or not it answers."}
+        replicas: {type: integer, description: Those that it holds or is getting.}
         usedBytes: {type: [integer, "null"]}
         freeBytes: {type: [integer, "null"]}
         requestsPerSecond: {type: [integer, "null"], description: The reads and writes that it serves as a replica.}
         pendingCompactions: {type: [integer, "null"], description: Its replicas that have a flush or a compaction due or running.}
         filesSetAside: {type: [integer, "null"], description: The damaged replicas' folders that the node has yet to carry from and delete.}
+    NodeChange:
+      type: object
+      required: [name, site, ring, replicas, bytes, stranded]
+      properties:
+        name: {type: string}
+        site: {type: string}
+        ring: {type: string}
+        replicas: {type: integer, description: How many change machines.}
+        bytes: {type: integer, description: About how many that copies.}
+        stranded: {type: integer, description: The replicas that have nowhere to go until a node is added.}
+    Group:
+      type: object
+      required: [id, ring, placement, replicas]
+      properties:
+        id: {type: string}
+        ring: {type: string}
+        placement: {type: [string, "null"], description: Null for the catalog.}
+        replicas:
+          type: array
+          description: A replica that is changing machines shows on both.
+          items:
+            type: object
+            required: [site, node, state, bytes]
+            properties:
+              site: {type: string}
+              node: {type: string}
+              state: {enum: [voting, joining, down]}
+              bytes: {type: [integer, "null"]}
     Status:
       type: object
       required: [server, site, sites, placements, traffic]
@@ -1304,7 +1425,16 @@ components:
         - {const: no-destination, title: "409", description: No placement can take the tables.}
         - {const: placement-exists, title: "409", description: The name stands for another ring or profile.}
         - {const: placement-not-empty, title: "409", description: It still holds tables or retained copies.}
-        - {const: site-silent, title: "409", description: A retirement needs a site that has sent no recent news.}
+        - {const: site-silent, title: "409", description: "A retirement, or a change of a node, needs a site that is silent."}
+        - {const: node-not-found, title: "404", description: No node has that name.}
+        - {const: node-exists, title: "409", description: "The name is that of a node with another site, ring, rack or address."}
+        - {const: node-removed, title: "409", description: The name is that of a node which has been removed.}
+        - {const: address-in-use, title: "409", description: Another node has the address.}
+        - {const: wrong-node, title: "409", description: The node at the address is not the one described.}
+        - {const: nowhere-to-go, title: "409", description: No other node can take some replica.}
+        - {const: too-few-replicas, title: "409", description: A group with fewer than three replicas in a site cannot be drained.}
+        - {const: node-is-up, title: "409", description: Only a node that is drained or down can be removed.}
+        - {const: last-copy, title: "409", description: The node may have the last copy of an acknowledged write.}
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 valid ones already."}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}

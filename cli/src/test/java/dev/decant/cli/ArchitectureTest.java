@@ -64,7 +64,7 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             protocol   | row port support catalog sites lease documents move
             store      | format port call quorum replica catalog transfer host
-            mover      | config capacity catalog membership pacing copy groups agreement schedule
+            mover      | config capacity catalog membership pacing copy groups nodes agreement schedule
             operations | plan tables batch role
             upgrade    | cql plugin steps
             server     | json port access monitoring http api

@@ -85,6 +85,10 @@ public final class DecantClient {
         return transport.call(Request.get("nodes"), All.class).map(All::nodes);
     }
 
+    public Machines machines() {
+        return new Machines(transport, null);
+    }
+
     public Call<Sites> sites() {
         return transport.call(Request.get("sites"), Sites.class);
     }

@@ -3,13 +3,18 @@ package dev.decant.client;
 /**
  * A storage node, as the answering server's site hears of it. A figure that is not known is null.
  *
- * @param state {@code up}, {@code catching-up} or {@code down}, which is also how a node beyond a cut looks
+ * @param state {@code up}, {@code catching-up}, {@code draining}, {@code drained} or {@code down}, which is also how a node beyond a cut looks
+ * @param stage {@code expected}, {@code arriving}, {@code settled}, {@code draining}, {@code drained} or {@code removed}
+ * @param replicas those that it holds or is getting
  */
 public record StorageNode(
         String name,
         String site,
         String ring,
+        String rack,
         String state,
+        String stage,
+        int replicas,
 
         Long usedBytes,
         Long freeBytes,

@@ -5,6 +5,7 @@ import dev.decant.mover.config.Durations;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.ITypeConverter;
@@ -22,6 +23,7 @@ import picocli.CommandLine.TypeConversionException;
         footerHeading = "%nExamples:%n",
         footer = {
             "  decant cluster up --dir run --nodes 1 --shared-ring",
+            "  decant cluster add-node --site us-east --ring hot --dir run",
             "  decant cluster cut eu-west --dir run",
             "  decant cluster skew us-east-server-1 -30s --dir run",
             "  decant cluster lag hot 30s --dir run",
@@ -89,6 +91,16 @@ public final class ClusterCommand {
         if (cluster.process(name).role() == Role.SERVER) {
             cluster.awaitReadyFor(SERVER_START, name);
         }
+    }
+
+    @Command(name = "add-node", description = "Start an empty storage node, add it, and print its name.")
+    void addNode(
+            @Option(names = "--site", required = true, paramLabel = "SITE", description = "Its site.") String site,
+            @Option(names = "--ring", required = true, paramLabel = "RING", description = "Its ring.") String ring,
+            @Option(names = "--rack", paramLabel = "RACK", description = "Its rack (default: the ring's, in turn).")
+                    String rack,
+            @Mixin Dir dir) {
+        spec.commandLine().getOut().println(dir.cluster().addNode(site, ring, Optional.ofNullable(rack)));
     }
 
     @Command(

@@ -142,6 +142,15 @@ final class ClusterStarter {
                 () -> checkAlive(new ChildProcess(folder, member.name(), member.pid())));
     }
 
+    /** Until every site can call a storage node. */
+    void awaitCalls(ClusterProcess node) {
+        await(
+                node.name(),
+                () -> ReadinessProbe.listens(node.address(), Ring.INTERNODE_PORT)
+                        && ReadinessProbe.listens(node.address(), WanProxy.PORT),
+                () -> checkAlive(new ChildProcess(folder, node.name(), node.pid())));
+    }
+
     /** Like {@link #awaitReady}, but it is no failure if that takes longer. */
     void awaitReadyFor(Duration atMost, ClusterProcess member) {
         long deadline = System.nanoTime() + atMost.toNanos();

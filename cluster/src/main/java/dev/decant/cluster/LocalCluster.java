@@ -6,6 +6,7 @@ import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.faults.FaultSwitches;
 import dev.decant.cluster.faults.LoopbackAddresses;
+import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceFiles;
 import dev.decant.server.Config;
 import dev.decant.server.StoreConfig;
@@ -18,6 +19,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -217,6 +219,39 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts a process that has died, on whatever its data folder holds, and does not wait for it. */
     public void start(String name) {
         startup.launch(name);
+    }
+
+    /** Starts an empty storage node, and gives its name once it takes calls. The cluster does not know of it yet. */
+    public String startNode(String site, String ring, Optional<String> rack) {
+        if (file().predatesTheStore()) {
+            throw earlierRelease(dir());
+        }
+        List<ClusterProcess> all = new ArrayList<>();
+        ClusterFile.update(folder.clusterFile(), file -> {
+            ClusterFile grown = new AddedNode(folder, site, ring, rack).addTo(file);
+            all.addAll(grown.processes());
+            return grown;
+        });
+        String name = all.get(all.size() - 1).name();
+        start(name);
+        startup.awaitCalls(process(name));
+        return name;
+    }
+
+    /** Starts an empty storage node and adds it. It takes its replicas in the background. */
+    public String addNode(String site, String ring, Optional<String> rack) {
+        List<ClusterProcess> own = processes(Role.SERVER, site).stream()
+                .filter(it -> isRunning(it.name()))
+                .toList();
+        if (own.isEmpty()) {
+            throw new ClusterException("no API server of " + site + " is running");
+        }
+        ClusterProcess node = process(startNode(site, ring, rack));
+        client(own)
+                .machines()
+                .add(node.name(), site, ring, node.address() + ":" + Ring.INTERNODE_PORT, node.rack())
+                .execute();
+        return node.name();
     }
 
     /** Until a storage node has caught up and votes, or a server or mover says that it is ready. */

@@ -67,6 +67,8 @@ public enum Safeguard {
     CARRY_TO_OWN_HOST,
     /** Each replica is carried from as it is purged. {@code Carrier} */
     REPLICA_HANDS_OVER,
+    /** So is one that has been replaced, before its folder is deleted. {@code Leftover} */
+    REPLACED_HANDS_OVER,
     /** A source that has lost what a fill took from it gets that back from the mirror. {@code Copies} */
     CARRY_BACK,
     /** COPIED passes a barrier, on the sources or on the target. {@code GroupSteps} */

@@ -13,6 +13,7 @@ import dev.decant.server.api.BatchRoutes;
 import dev.decant.server.api.BodyParser;
 import dev.decant.server.api.DocumentRoutes;
 import dev.decant.server.api.DocumentWrites;
+import dev.decant.server.api.GroupRoutes;
 import dev.decant.server.api.ImportThrottle;
 import dev.decant.server.api.MoveRoutes;
 import dev.decant.server.api.NodeRoutes;
@@ -83,7 +84,8 @@ final class ApiServer implements ProcessRole {
                 new AuditRoutes(components.authorizer().audit()),
                 new StatusRoutes(loop, components.settings(), components.reports(), components.nodes(), role.repairs()),
                 new SiteRoutes(loop, components.settings(), components.reports(), role.repairs()),
-                new NodeRoutes(components.settings(), components.nodes()),
+                new NodeRoutes(components.settings(), components.nodes(), role.nodes()),
+                new GroupRoutes(components.settings(), components.nodes()),
                 new TopRoutes(role.usage()),
                 new PageRoutes());
     }

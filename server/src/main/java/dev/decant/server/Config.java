@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.decant.mover.config.Limits;
 import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param advertise where this site's other processes reach this one, if not at the host that it listens on
  * @param notice how long it goes on serving after SIGTERM, while it says that it is not ready
+ * @param replaceAfter how long a storage node has to be down before a mover has its replicas rebuilt elsewhere
  * @param allowPlaintext true to listen beyond loopback without TLS, which spares the certificates and TLS's CPU (not
  *     measured). Off, since tokens and documents would be sent in the clear. Turn it on only on a network that is yours
  *     alone, or behind a proxy that ends TLS there. No journal entry; see docs/security.md
@@ -31,6 +33,7 @@ public record Config(
         String listen,
         String advertise,
         Duration notice,
+        Duration replaceAfter,
         String bootstrapTokenSha256,
         Tls tls,
         Boolean allowPlaintext,
@@ -50,12 +53,14 @@ public record Config(
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
         listen = requireNonNullElse(listen, "127.0.0.1:8080");
         notice = requireNonNullElse(notice, Duration.ofSeconds(2));
+        replaceAfter = requireNonNullElse(replaceAfter, Limits.STANDARD.replaceAfter());
         allowPlaintext = requireNonNullElse(allowPlaintext, false);
         storage = storage == null || storage.isNull() ? null : storage;
         require(name == null || name.matches(NAME), "name must match " + NAME);
         require(site != null && sites != null && sites.contains(site), "give the sites, and as site one of them");
         require(store != null, "give the store");
         require(lease.compareTo(Duration.ofSeconds(1)) >= 0, "lease must be at least 1s");
+        require(replaceAfter.compareTo(Duration.ofSeconds(5)) >= 0, "replaceAfter must be at least 5s");
         require(listen.matches(ADDRESS), "listen must be HOST:PORT");
         require(
                 bootstrapTokenSha256 == null || bootstrapTokenSha256.matches("[0-9a-fA-F]{64}"),
@@ -92,6 +97,7 @@ public record Config(
                 requireNonNullElse(otherListen, listen),
                 advertise,
                 notice,
+                replaceAfter,
                 bootstrapTokenSha256,
                 tls,
                 allowPlaintext || plaintext,
@@ -111,6 +117,11 @@ public record Config(
         require(
                 advertise != null || !address.getAddress().isAnyLocalAddress(),
                 "listening on every address, so give advertise: the one at which this site's processes reach this one");
+    }
+
+    Limits limits() {
+        record Configured(Duration replaceAfter) implements Limits {}
+        return new Configured(replaceAfter);
     }
 
     InetSocketAddress listenAddress() {

@@ -1,6 +1,7 @@
 package dev.decant.server;
 
 import dev.decant.mover.config.Placement;
+import dev.decant.mover.nodes.DeadMachines;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
@@ -12,10 +13,12 @@ import dev.decant.store.format.NodeRef;
 import dev.decant.wire.process.NettyLoop;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -78,6 +81,28 @@ public final class StoreAdmin implements AutoCloseable {
         long began = loop.nanos();
         return loop.await(
                 () -> patiently(store.directory()::nodes, began).thenCompose(all -> tellToGoOn(all.stream())));
+    }
+
+    /**
+     * Gives up this site's silent nodes for which some group waits, and names them. The catalog's come first, as only the catalog
+     * knows the others.
+     *
+     * @param isAgreed is asked before each of those two steps
+     */
+    public List<NodeRef> giveUp(Predicate<DeadMachines.Finding> isAgreed) {
+        DeadMachines machines = new DeadMachines(store);
+        List<NodeRef> givenUp = new ArrayList<>();
+        for (boolean isLast = false; !isLast; ) {
+            DeadMachines.Finding found = loop.await(() -> patiently(machines::find, loop.nanos()));
+            if (found.nodes().isEmpty() || !isAgreed.test(found)) {
+                break;
+            }
+            isLast = !found.isOfCatalog();
+            List<NodeRef> spares = isLast ? List.of() : loop.await(() -> machines.replaceInCatalog(found));
+            loop.await(() -> patiently(() -> machines.giveUp(found.nodes(), spares), loop.nanos()));
+            givenUp.addAll(found.nodes());
+        }
+        return givenUp.stream().distinct().toList();
     }
 
     private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> step, long began) {

@@ -12,6 +12,7 @@ import dev.decant.wire.process.NettyLoop;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,11 @@ public record StoreConfig(
                         && seeds.stream().allMatch(it -> it != null && it.matches(Config.ADDRESS)),
                 "give the store's seeds, each as HOST:PORT");
         Config.require(credentials != null, "give the store's credentials");
+    }
+
+    public StoreConfig withSeeds(List<String> more) {
+        return new StoreConfig(
+                cluster, Stream.concat(seeds.stream(), more.stream()).distinct().toList(), credentials, retired);
     }
 
     /** It asks nothing until it is used, and its sockets end with the loop. */

@@ -68,8 +68,13 @@ final class StorageOptions {
     }
 
     <T> T askStore(Function<StoreAdmin, T> question) {
+        return askStore(List.of(), question);
+    }
+
+    <T> T askStore(List<String> moreSeeds, Function<StoreAdmin, T> question) {
         Duration lease = node().map(StorageConfig::lease).orElseGet(() -> config().lease());
-        try (StoreAdmin admin = new StoreAdmin(store(), field("site").asText(), lease)) {
+        try (StoreAdmin admin =
+                new StoreAdmin(store().withSeeds(moreSeeds), field("site").asText(), lease)) {
             return answerOf(() -> question.apply(admin));
         } catch (IllegalArgumentException e) {
             throw ExitCode.USAGE.because(file + ": " + e.getMessage());

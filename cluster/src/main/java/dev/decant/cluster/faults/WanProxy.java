@@ -13,16 +13,20 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.IntSupplier;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * The network between sites, as a process: {@code WanProxy SWITCHES NODE_ADDRESS...}. It listens beside each storage
@@ -32,6 +36,8 @@ public final class WanProxy implements AutoCloseable {
     public static final int PORT = 7001;
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long LOOK_EVERY_MILLIS = 500;
 
     private final EventLoopGroup loops = new NioEventLoopGroup(
             Runtime.getRuntime().availableProcessors(),
@@ -50,10 +56,24 @@ public final class WanProxy implements AutoCloseable {
         try (WanProxy link = new WanProxy(new FaultSwitches(file))) {
             List.of(args).subList(1, args.length).forEach(link::listenBeside);
             // Whoever ends the listed processes and deletes the cluster's folder need not know of this one.
+            Set<String> added = new HashSet<>(List.of(args));
             while (Files.exists(file)) {
-                Thread.sleep(1000);
+                Stream.ofNullable(addedBeside(file).toFile().list())
+                        .flatMap(Stream::of)
+                        .filter(added::add)
+                        .forEach(link::listenBeside);
+                Thread.sleep(LOOK_EVERY_MILLIS);
             }
         }
+    }
+
+    /** Has the link of that switchboard relay for one more node, within a moment and after any restart. */
+    public static void add(Path switches, String nodeAddress) throws IOException {
+        Files.write(Files.createDirectories(addedBeside(switches)).resolve(nodeAddress), new byte[0]);
+    }
+
+    private static Path addedBeside(Path switches) {
+        return switches.resolveSibling("run").resolve("added");
     }
 
     /** Being woken costs more than relaying a message, so a busy loop looks at its sockets only once a tick. */

@@ -98,7 +98,7 @@ public final class CertificateAuthority {
     }
 
     /** Every process both listens and calls the storage nodes. */
-    void certify(ProcessFiles files, String process, String address) throws IOException {
+    public void certify(ProcessFiles files, String process, String address) throws IOException {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         KeyPair pair = newKeyPair();
         int form = IPAddress.isValid(address) ? GeneralName.iPAddress : GeneralName.dNSName;

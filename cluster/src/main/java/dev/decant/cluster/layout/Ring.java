@@ -9,7 +9,7 @@ public record Ring(String name, List<Node> nodes) {
 
     /** @param rack empty if none is given */
     public record Node(String name, String site, String address, String rack) {
-        String calls() {
+        public String calls() {
             return address + ":" + INTERNODE_PORT;
         }
 

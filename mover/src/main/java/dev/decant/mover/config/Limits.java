@@ -219,4 +219,9 @@ public interface Limits extends ProtocolLimits {
     default Duration repairPatience() {
         return Duration.ofHours(1);
     }
+
+    /** A node that has been down for this long has its replicas rebuilt elsewhere. */
+    default Duration replaceAfter() {
+        return Duration.ofMinutes(15);
+    }
 }

@@ -75,6 +75,7 @@ public final class GroupTidier {
     private final StoreClient store;
     private final Map<ReplicaId, Seen> seen = new HashMap<>();
     private final Set<Purge> purging = new HashSet<>();
+    private final Set<ReplicaId> leftovers = new HashSet<>();
     private final ConcurrencyLimiter purges = new ConcurrencyLimiter(() -> PURGES_AT_ONCE);
     private final SharedRounds<String, Placement, Void> rounds =
             new SharedRounds<>(Integer.MAX_VALUE, (name, asked) -> round(asked.get(0)));
@@ -99,6 +100,19 @@ public final class GroupTidier {
                 .thenApply(ids -> placement.withGroups(Stream.concat(placement.groups().stream(), ids.stream())
                         .distinct()
                         .toList()));
+    }
+
+    /** For a replica that has been replaced, which the rounds leave out. It only begins that. */
+    public void tidyLeftover(Holder replaced) {
+        if (leftovers.add(replaced.id())) {
+            seen.remove(replaced.id());
+            tidy(replaced, Map.of(), catalog::load).whenComplete((tidied, failure) -> {
+                if (failure != null) {
+                    PeriodicTask.reportIfBug(ports, replaced.toString(), failure);
+                }
+                ports.loop().after(settings.limits().lately(), () -> leftovers.remove(replaced.id()));
+            });
+        }
     }
 
     private CompletableFuture<Void> round(Placement placement) {

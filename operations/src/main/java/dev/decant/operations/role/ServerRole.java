@@ -12,6 +12,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.Replicas;
 import dev.decant.mover.groups.RivalCreations;
 import dev.decant.mover.groups.ShardReopener;
+import dev.decant.mover.nodes.NodeChanges;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.operations.batch.BatchCommands;
 import dev.decant.operations.plan.PlanCommands;
@@ -51,6 +52,7 @@ public final class ServerRole {
     private final ShardReopener reopener;
     private final PlanCommands plans;
     private final BatchCommands batches;
+    private final NodeChanges nodes;
 
     /** @param ports those of {@link StorePorts} */
     public ServerRole(Ports ports, Settings settings, StoreClient client) {
@@ -79,7 +81,9 @@ public final class ServerRole {
 
         placements = settings.placements();
         routines.add(placements.routine());
+        routines.add(new PeriodicTask(ports, limits::placementPoll, client.directory()::hearOfSuccessors));
 
+        nodes = new NodeChanges(client);
         reopener = new ShardReopener(replicas, settings, catalogAccess.catalog());
         repairs = new RepairRequests(
                 ports, settings, catalogAccess.catalog(), new AgreementBoard(ports, settings, client));
@@ -132,6 +136,10 @@ public final class ServerRole {
 
     public MoveCommands moves() {
         return moves;
+    }
+
+    public NodeChanges nodes() {
+        return nodes;
     }
 
     public SiteRegistry sites() {

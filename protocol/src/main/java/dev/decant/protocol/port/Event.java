@@ -29,6 +29,11 @@ public enum Event {
     DISK_FAILED,
     REPLICA_SET_ASIDE,
     REMAINS_CARRIED,
+    SUCCESSOR_NAMED,
+    /** An operator's word admits it before it has joined. The subject is its replica. */
+    SUCCESSOR_VOUCHED_FOR,
+    REPLACED_FOLDER_DELETED,
+    NODE_STANDING_CHANGED,
 
     HANDSHAKE_DONE,
     HANDSHAKE_OUTWAITED,

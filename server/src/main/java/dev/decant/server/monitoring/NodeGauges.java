@@ -23,7 +23,7 @@ public final class NodeGauges {
         this.meters = meters;
         failuresToOutage = SiteGauges.gauge(
                 meters, "ring.failures.to.outage", "How many more nodes must fail for some rows to lose their quorum");
-        addState("up", "Whether the node answers reads", NodeStatus.UP);
+        addState("up", "Whether the node answers reads", NodeStatus.UP, NodeStatus.DRAINING);
         addState("catching.up", "Whether the node runs, and answers no reads yet", NodeStatus.CATCHING_UP);
         addFigure("disk.used.bytes", "What the node's replicas take", Figures::usedBytes);
         addFigure("disk.free.bytes", "What is left on the node's disks", Figures::freeBytes);
@@ -35,8 +35,8 @@ public final class NodeGauges {
         addFigure("files.set.aside", "The damaged replicas that wait for an operator", Figures::filesSetAside);
     }
 
-    private void addState(String name, String description, String state) {
-        add(name, description, node -> node.state().equals(state) ? 1 : 0);
+    private void addState(String name, String description, String... states) {
+        add(name, description, node -> List.of(states).contains(node.state()) ? 1 : 0);
     }
 
     private void addFigure(String name, String description, ToLongFunction<Figures> figure) {

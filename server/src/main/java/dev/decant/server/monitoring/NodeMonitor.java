@@ -1,33 +1,30 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.mover.nodes.NodeReports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Directory;
+import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks each storage node for its report, also while the catalog is down. It calls other sites only when an operator looks. */
 public final class NodeMonitor {
-    /** A look waits this long for a node, and far less for one that was silent last time. A later answer still counts next time. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
-
-    private static final Duration PATIENCE_IF_SILENT = Duration.ofMillis(300);
     private static final int READS_AT_ONCE = 16;
 
     /** How long one look serves all who ask. */
@@ -37,25 +34,37 @@ public final class NodeMonitor {
 
     /** @param failuresToOutage in a site: see {@link RingHealth} */
     public record RingView(String name, List<NodeStatus> nodes, ToIntFunction<String> failuresToOutage) {
+        /** Without those that are drained, which may have been switched off. */
         public List<NodeStatus> nodesIn(String site) {
-            return nodes.stream().filter(node -> node.site().equals(site)).toList();
+            return nodes.stream()
+                    .filter(node -> node.site().equals(site))
+                    .filter(node -> !node.state().equals(NodeStatus.DRAINED))
+                    .toList();
         }
     }
+
+    /**
+     * @param groups in the order of their ids
+     * @param reports of the nodes that have answered, by name
+     */
+    public record Look(List<RingView> rings, List<Group> groups, Map<String, NodeCalls.Report> reports) {}
 
     private final StoreClient store;
     private final ProtocolLoop loop;
     private final PeriodicTask refreshing;
     private final Map<String, NodeRef> nodes = new TreeMap<>();
-    private final Map<Long, Group> groups = new HashMap<>();
-    private final Set<String> silent = new HashSet<>();
+    private final Map<Long, Group> groups = new TreeMap<>();
+    private final NodeReports asker;
+    private NodeRegister.Standings standings = NodeRegister.Standings.NONE;
     private CompletableFuture<Void> learning = Async.done();
     private boolean hasLearnt;
-    private @Nullable CompletableFuture<List<RingView>> latest;
+    private @Nullable CompletableFuture<Look> latest;
     private long askedAt;
 
     public NodeMonitor(StoreClient store) {
         this.store = store;
         this.loop = store.loop();
+        this.asker = new NodeReports(store);
         this.refreshing = new PeriodicTask(loop, store.events(), () -> hasLearnt ? REFRESH : REUSE, this::learn);
     }
 
@@ -66,6 +75,16 @@ public final class NodeMonitor {
 
     /** Every site's. It never fails. */
     public CompletableFuture<List<RingView>> look() {
+        return lookAtGroups().thenApply(Look::rings);
+    }
+
+    /** The next look must show a change that has just been made. */
+    public void forgetLastLook() {
+        latest = null;
+        learning = Async.done();
+    }
+
+    public CompletableFuture<Look> lookAtGroups() {
         if (latest == null || (latest.isDone() && loop.nanos() - askedAt > REUSE.toNanos())) {
             askedAt = loop.nanos();
             latest = lookAt(site -> store.charters().known().stream()
@@ -83,21 +102,21 @@ public final class NodeMonitor {
     }
 
     public CompletableFuture<List<RingView>> lookHere() {
-        return lookAt(store.access().site()::equals);
+        return lookAt(store.access().site()::equals).thenApply(Look::rings);
     }
 
-    private CompletableFuture<List<RingView>> lookAt(Predicate<String> sites) {
-        Map<String, NodeCalls.Report> reports = new HashMap<>();
-        return atMost(PATIENCE, learn()).thenCompose(learnt -> {
-            List<NodeRef> asked =
+    private CompletableFuture<Look> lookAt(Predicate<String> sites) {
+        return asker.atMost(NodeReports.PATIENCE, learn()).thenCompose(learnt -> {
+            boolean hasCatalog = learning.isDone();
+            List<NodeRef> shown =
                     nodes.values().stream().filter(it -> sites.test(it.site())).toList();
-            return Async.map(asked, node -> ask(node, reports))
-                    .thenApply(waited -> asked.stream()
-                            .map(NodeRef::ring)
-                            .distinct()
-                            .sorted()
-                            .map(ring -> view(ring, asked, Map.copyOf(reports)))
-                            .toList());
+            return asker.ask(shown.stream()
+                            .filter(it -> !standings.of(it).stage().isRemoved())
+                            .toList())
+                    .thenCompose(reports -> asker.atMost(
+                                    NodeReports.PATIENCE,
+                                    hasCatalog ? asker.readDoubtful(groups.values(), sites, reports) : Async.done())
+                            .thenApply(read -> show(shown, reports)));
         });
     }
 
@@ -109,7 +128,10 @@ public final class NodeMonitor {
                     .get()
                     .thenAccept(charter -> charter.catalogs().forEach(this::note))
                     .thenCompose(noted -> directory.nodes(store.metadata()::poll))
-                    .thenAccept(all -> all.forEach(it -> nodes.put(it.name(), it)))
+                    .thenCompose(all -> store.nodes().standings().thenAccept(read -> {
+                        standings = read;
+                        all.forEach(it -> nodes.put(it.name(), it));
+                    }))
                     .thenCompose(noted -> directory.groupIds(store.metadata()::poll))
                     .thenCompose(ids -> Async.forEach(
                             ids, READS_AT_ONCE, id -> directory.group(id).thenAccept(this::note)))
@@ -123,58 +145,30 @@ public final class NodeMonitor {
         group.holders().forEach(it -> nodes.putIfAbsent(it.node().name(), it.node()));
     }
 
-    private CompletableFuture<Object> ask(NodeRef node, Map<String, NodeCalls.Report> reports) {
-        Duration patience = silent.add(node.name()) ? PATIENCE : PATIENCE_IF_SILENT;
-        return atMost(
-                patience,
-                store.quorums()
-                        .peers()
-                        .call(
-                                node,
-                                NodeCalls.REPORT,
-                                Call.NOTHING,
-                                store.limits().callTimeout())
-                        .thenAccept(report -> {
-                            silent.remove(node.name());
-                            reports.put(node.name(), report);
-                        }));
-    }
-
-    private CompletableFuture<Object> atMost(Duration patience, CompletableFuture<?> step) {
-        return CompletableFuture.anyOf(Async.bestEffort(step), Async.sleep(loop, patience));
-    }
-
-    private RingView view(String ring, List<NodeRef> asked, Map<String, NodeCalls.Report> reports) {
+    private Look show(List<NodeRef> asked, Map<String, NodeCalls.Report> reports) {
+        groups.replaceAll((id, group) -> store.directory().remember(group));
         List<Group> known = List.copyOf(groups.values());
-        return new RingView(
-                ring,
-                asked.stream()
-                        .filter(it -> it.ring().equals(ring))
-                        .map(it -> status(it, reports.get(it.name())))
-                        .toList(),
-                site -> failuresToOutage(known, ring, site, reports));
-    }
-
-    private static NodeStatus status(NodeRef node, NodeCalls.@Nullable Report report) {
-        return report == null
-                ? NodeStatus.down(node.name(), node.site())
-                : new NodeStatus(
-                        node.name(),
-                        node.site(),
-                        stateOf(report),
-                        new NodeStatus.Figures(
-                                report.usedBytes(),
-                                report.freeBytes(),
-                                report.rowsPerSecond(),
-                                report.compacting(),
-                                report.setAside()));
-    }
-
-    private static String stateOf(NodeCalls.Report report) {
-        if (report.replicas().stream().anyMatch(NodeCalls.ReplicaReport::hasFailed)) {
-            return NodeStatus.DOWN;
+        Map<String, Long> replicas = known.stream()
+                .flatMap(group -> group.holders().stream().filter(it -> !group.isSuperseded(it.id())))
+                .collect(Collectors.groupingBy(it -> it.node().name(), Collectors.counting()));
+        Map<String, List<NodeStatus>> byRing = new TreeMap<>();
+        for (NodeRef node : asked) {
+            Standing.Stage stage = standings.of(node).stage();
+            int held = replicas.getOrDefault(node.name(), 0L).intValue();
+            if (held > 0 || !stage.isRemoved()) {
+                byRing.computeIfAbsent(node.ring(), first -> new ArrayList<>())
+                        .add(NodeStatus.of(node, stage, held, reports.get(node.name())));
+            }
         }
-        return report.isReady() ? NodeStatus.UP : NodeStatus.CATCHING_UP;
+        return new Look(
+                byRing.entrySet().stream()
+                        .map(ring -> new RingView(
+                                ring.getKey(),
+                                ring.getValue(),
+                                site -> failuresToOutage(known, ring.getKey(), site, reports)))
+                        .toList(),
+                known,
+                reports);
     }
 
     /** By the ring's weakest group. A ring that has none yet counts as whole. */
@@ -184,18 +178,11 @@ public final class NodeMonitor {
             List<Holder> holders = group.candidatesIn(site);
             if (holders.stream().anyMatch(it -> it.node().ring().equals(ring))) {
                 long voters = holders.stream()
-                        .filter(it -> votes(it, reports.get(it.node().name())))
+                        .filter(it -> NodeReports.votes(it, reports))
                         .count();
                 fewest = Math.min(fewest, voters - group.quorum() + 1);
             }
         }
         return (int) Math.max(0, fewest);
-    }
-
-    private static boolean votes(Holder holder, NodeCalls.@Nullable Report report) {
-        return report != null
-                && report.replicas().stream()
-                        .anyMatch(it ->
-                                it.id().equals(holder.id()) && it.waitingFor().isEmpty());
     }
 }

@@ -1,14 +1,23 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A storage node, as it reports itself.
  *
- * @param state {@link #UP}, {@link #CATCHING_UP}, or {@link #DOWN}, which is also how a node looks that is beyond a cut or has a failed disk
+ * @param state {@link #UP}, {@link #CATCHING_UP}, {@link #DRAINING}, {@link #DRAINED}, or {@link #DOWN}, which is also how a node looks that is beyond a cut or has a failed disk
+ * @param replicas those that it holds or is getting
  */
-public record NodeStatus(String name, String site, String state, Figures figures) {
+public record NodeStatus(
+        String name, String site, String rack, String state, Standing.Stage stage, int replicas, Figures figures) {
     public static final String UP = "up";
     public static final String CATCHING_UP = "catching-up";
     public static final String DOWN = "down";
+    public static final String DRAINING = "draining";
+    public static final String DRAINED = "drained";
 
     /**
      * @param requestsPerSecond the reads and writes that it serves as a replica
@@ -20,7 +29,32 @@ public record NodeStatus(String name, String site, String state, Figures figures
         public static final Figures UNKNOWN = new Figures(-1, -1, -1, -1, -1);
     }
 
-    public static NodeStatus down(String name, String site) {
-        return new NodeStatus(name, site, DOWN, Figures.UNKNOWN);
+    static NodeStatus of(NodeRef node, Standing.Stage stage, int replicas, NodeCalls.@Nullable Report report) {
+        Figures figures = report == null
+                ? Figures.UNKNOWN
+                : new Figures(
+                        report.usedBytes(),
+                        report.freeBytes(),
+                        report.rowsPerSecond(),
+                        report.compacting(),
+                        report.setAside());
+        return new NodeStatus(
+                node.name(), node.site(), node.rack(), stateOf(stage, replicas, report), stage, replicas, figures);
+    }
+
+    private static String stateOf(Standing.Stage stage, int replicas, NodeCalls.@Nullable Report report) {
+        boolean isEmpty = replicas == 0
+                && (report == null
+                        || (report.replicas().isEmpty() && report.replaced().isEmpty()));
+        if (stage == Standing.Stage.DRAINED && isEmpty) {
+            return DRAINED;
+        }
+        if (report == null || report.hasFailedDisk()) {
+            return DOWN;
+        }
+        if (stage.isLeaving()) {
+            return DRAINING;
+        }
+        return report.isReady() ? UP : CATCHING_UP;
     }
 }

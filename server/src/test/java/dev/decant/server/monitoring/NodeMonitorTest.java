@@ -34,12 +34,15 @@ class NodeMonitorTest {
                             new NodeCalls.Report(
                                     node,
                                     waitingFor,
-                                    List.of(new NodeCalls.ReplicaReport(id, waitingFor, false)),
+                                    List.of(new NodeCalls.ReplicaReport(id, waitingFor, false, 0)),
                                     0,
                                     0,
                                     0,
                                     0,
-                                    0));
+                                    0,
+                                    List.of(),
+                                    false,
+                                    false));
                 }
             }
             groups.add(new Group(groups.size(), "", false, word.length(), holders));

@@ -223,6 +223,13 @@ public final class Drive {
         }
 
         @Override
+        public boolean hadFolderOf(ReplicaId replica) {
+            Folder folder = folders.get(replica);
+            return (folder != null && (folder.isDamaged || !folder.image().equals(DiskImage.EMPTY)))
+                    || aside.stream().anyMatch(it -> it.replica.equals(replica));
+        }
+
+        @Override
         public Optional<byte[]> note() {
             return noteAtStart;
         }

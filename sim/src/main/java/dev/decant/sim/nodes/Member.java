@@ -20,6 +20,9 @@ public final class Member {
 
     boolean isAdmitted;
 
+    /** Its node has deleted it for a successor, which may be admitted and have yet to vote. */
+    boolean hasLeft;
+
     /** The run of its replica that was last seen to vote. */
     @Nullable
     LocalReplica voter;

@@ -54,6 +54,11 @@ public final class SimulatedNode {
         return isDead;
     }
 
+    /** It will never vote again. */
+    public boolean isOut() {
+        return isDead || node.report().isRemoved();
+    }
+
     /** The process ends at once, and the machine keeps its memory. */
     public void kill() {
         crash();

@@ -200,11 +200,18 @@ public final class SimulatedStore extends Backend {
                 return node + " waits for " + waitingFor;
             }
         }
-        return "";
+        return trios.all().stream()
+                .filter(Trio::waitsForTheDead)
+                .map(it -> it + " has no quorum without the dead")
+                .findFirst()
+                .orElse("");
     }
 
     /** A successor may wait for ever beside a dead neighbour, and a replica that it has replaced never votes again. */
     private String waitingFor(NodeCalls.Report report) {
+        if (report.isRemoved()) {
+            return "";
+        }
         // A retirement may have cut the news of a group short.
         boolean isRetired = fenced.contains(report.node().site());
         if (report.replicas().stream().allMatch(it -> it.waitingFor().isEmpty())) {
@@ -212,7 +219,7 @@ public final class SimulatedStore extends Backend {
         }
         boolean hasDead = nodes.stream()
                 .anyMatch(it ->
-                        it.isDead() && it.self().ring().equals(report.node().ring()));
+                        it.isOut() && it.self().ring().equals(report.node().ring()));
         return report.replicas().stream()
                 .filter(it -> !isRetired || Group.isCatalog(it.id().group()))
                 .filter(it ->
@@ -344,9 +351,14 @@ public final class SimulatedStore extends Backend {
     }
 
     private StoreAccess access(String site, List<String> seedSites) {
-        int count = requireNonNull(shape.rings().get(CATALOG));
+        int first = requireNonNull(shape.rings().get(CATALOG));
         List<String> seeds = seedSites.stream()
-                .flatMap(it -> IntStream.rangeClosed(1, count).mapToObj(number -> it + "-" + CATALOG + number))
+                .flatMap(it -> IntStream.rangeClosed(
+                                1,
+                                Math.max(
+                                        first,
+                                        nodesOf(CATALOG, sites.indexOf(it)).size()))
+                        .mapToObj(number -> it + "-" + CATALOG + number))
                 .toList();
         return new StoreAccess(site, seeds, 0, shape.lease());
     }

@@ -2,24 +2,29 @@ package dev.decant.sim.nodes;
 
 import static java.time.Duration.ofSeconds;
 
+import dev.decant.mover.nodes.DeadMachines;
+import dev.decant.mover.nodes.NodeChanges;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The few things that the store leaves to a person. Each is done only in the state that calls for it, so a run that needs more is stuck. */
 public final class StoreOperator {
     private final SimulatedStore store;
     private final Map<Integer, StoreClient> clients = new HashMap<>();
+    private final Set<SimulatedNode> unlisted = new LinkedHashSet<>();
     private final List<Holder> named = new ArrayList<>();
     private final Set<ReplicaId> vouchedFor = new HashSet<>();
 
@@ -29,9 +34,8 @@ public final class StoreOperator {
 
     /** Names a new machine for the member's seat. The old one may well be running. */
     public Holder nameSuccessor(Member old, SimulatedNode node) {
-        ReplicaId seat = old.id();
-        Holder successor =
-                new Holder(new ReplicaId(seat.group(), seat.site(), seat.seat(), named.size() + 1), node.self(), false);
+        Holder successor = new Holder(old.id(), old.node().self(), true).successorOn(node.self(), named.size());
+        unlisted.add(node);
         named.add(successor);
         store.trace().note(node, () -> "is NAMED to succeed " + old);
         record(successor);
@@ -46,59 +50,77 @@ public final class StoreOperator {
                             successor.node().name(),
                             () -> "is ADMITTED by an operator in "
                                     + WireCall.briefGroup(successor.id().group()));
-            store.trios().giveUpBefore(successor.id());
+            store.trios().giveUpBefore(successor.id().toString());
             record(successor.admit());
         }
     }
 
     public void attend() {
+        Set<Integer> waiting = new TreeSet<>();
         for (Trio trio : store.trios().all()) {
-            if (trio.members().stream().anyMatch(it -> it.node().isDead() && !trio.isSuperseded(it))
-                    && trio.votingSeats().count() < 2) {
-                replaceTheDead(trio);
+            List<Member> out = trio.members().stream()
+                    .filter(it -> it.node().isOut() && !trio.isSuperseded(it))
+                    .toList();
+            if (!out.isEmpty() && trio.votingSeats().count() < 2) {
+                // No mover of a retired site runs, so there a new machine takes the dead one's name. So it does in a
+                // trial cluster.
+                if (trio.seats() < Group.FULL_SEATS || store.isFenced(trio.site())) {
+                    out.forEach(it -> it.node().revive());
+                } else {
+                    provideSpares(trio);
+                    waiting.add(trio.site());
+                }
             }
             // A node never sets aside what may be the only copy.
             trio.members().stream()
                     .filter(it -> trio.seats() == 1 && it.folder().isDamaged && it.folder().opening == null)
                     .forEach(it -> it.folder().clear());
         }
-
+        waiting.forEach(this::giveUpTheDead);
+        unlisted.forEach(
+                node -> order(node, changes -> changes.add(node.self())).thenRun(() -> unlisted.remove(node)));
         // A retired site has nobody to catch up from.
         store.nodes().stream()
                 .filter(node -> store.isFenced(node.site()))
                 .forEach(node -> node.machine().accept(node.node()::goOn));
     }
 
-    /** The catalog's replicas cannot move, so a new machine takes the dead one's name. */
-    private void replaceTheDead(Trio trio) {
-        for (int seat = 0; seat < trio.seats(); seat++) {
-            int wanted = seat;
-            Member last = trio.members().stream()
-                    .filter(it -> it.id().seat() == wanted)
-                    .max(Comparator.comparing(Member::id))
-                    .orElseThrow();
-            Optional<Holder> successor = named.stream()
-                    .filter(it -> it.id().group() == trio.group()
-                            && it.site().equals(last.id().site())
-                            && it.seat() == wanted)
-                    .reduce((earlier, later) -> later)
-                    .filter(it -> !store.node(it.node().name()).isDead());
-            if (successor.isPresent()
-                    && !(last.isAdmitted() && last.id().equals(successor.get().id()))) {
-                giveUpBefore(successor.get());
-            } else if (last.node().isDead() && (Group.isCatalog(trio.group()) || trio.seats() < Group.FULL_SEATS)) {
-                last.node().revive();
-            } else if (last.node().isDead()) {
-                giveUpBefore(nameSuccessor(last, spareFor(trio)));
-            }
+    private void provideSpares(Trio trio) {
+        NodeRef any = trio.members().get(0).node().self();
+        List<SimulatedNode> living = store.nodesOf(any.ring(), trio.site()).stream()
+                .filter(it -> !it.isOut())
+                .toList();
+        unlisted.addAll(living);
+        for (int count = living.size(); count < Group.FULL_SEATS; count++) {
+            unlisted.add(store.addNode(any.site(), any.ring()));
         }
+    }
+
+    /** As {@code decant node give-up} does, with a configuration that has the spares. */
+    public CompletableFuture<Void> giveUpTheDead(int site) {
+        DeadMachines machines = new DeadMachines(store.clientIn(site));
+        return machines.find()
+                .thenCompose(found -> found.isOfCatalog()
+                        ? machines.replaceInCatalog(found).thenAccept(spares -> {})
+                        : machines.giveUp(found.nodes(), List.of()));
+    }
+
+    /** As an operator's request to a server of the node's site does. */
+    public CompletableFuture<NodeChanges.Change> order(
+            SimulatedNode node, Function<NodeChanges, CompletableFuture<NodeChanges.Change>> check) {
+        NodeChanges changes = new NodeChanges(clientIn(node.site()));
+        return check.apply(changes).thenCompose(changes::order);
+    }
+
+    public StoreClient clientIn(int site) {
+        return clients.computeIfAbsent(site, store::clientIn);
     }
 
     /** A node of the trio's ring that has no part in it, or else a new one. */
     public SimulatedNode spareFor(Trio trio) {
         NodeRef any = trio.members().get(0).node().self();
         return store.nodesOf(any.ring(), trio.site()).stream()
-                .filter(node -> !node.isDead()
+                .filter(node -> !node.isOut()
                         && trio.members().stream().noneMatch(it -> it.node().equals(node)))
                 .filter(node -> named.stream()
                         .noneMatch(it ->
@@ -108,7 +130,7 @@ public final class StoreOperator {
     }
 
     private void record(Holder holder) {
-        StoreClient client = clients.computeIfAbsent(store.sites().indexOf(holder.site()), store::clientIn);
+        StoreClient client = clientIn(store.sites().indexOf(holder.site()));
         client.directory().record(holder).whenComplete((recorded, failure) -> {
             if (failure != null) {
                 client.loop().after(ofSeconds(1), () -> record(holder));

@@ -86,14 +86,14 @@ public final class Trio {
                 return true;
             }
         }
-        return false;
+        return member.hasLeft;
     }
 
     public Optional<Row> onAnyDisk(Shard shard, Key key) {
         return members.stream().flatMap(it -> it.row(shard, key).stream()).reduce(Row::merge);
     }
 
-    /** Nothing carries from a replaced replica's folder yet, nor deletes it, so that is left out. */
+    /** A replaced replica's folder is left out, as no read reaches it. */
     public List<Row> visible(Shard shard, HashRange range) {
         Map<Key, Row> merged = new TreeMap<>();
         members.stream()
@@ -124,8 +124,14 @@ public final class Trio {
         }
         boolean isLast = members.stream()
                 .noneMatch(it -> it.id().seat() == replica.seat() && it.id().rank() > replica.rank());
-        boolean isBesideTheDead = members.stream().anyMatch(it -> it.node().isDead() && !isSuperseded(it));
+        boolean isBesideTheDead = members.stream().anyMatch(it -> it.node().isOut() && !isSuperseded(it));
         return isLast && !(isBesideTheDead && votingSeats().count() >= 2);
+    }
+
+    boolean waitsForTheDead() {
+        return hasVoted
+                && votingSeats().count() < Math.min(2, seats())
+                && members.stream().anyMatch(it -> it.node().isDead() && !isSuperseded(it));
     }
 
     boolean isReadable(Shard shard) {

@@ -10,7 +10,6 @@ import dev.decant.protocol.row.Version;
 import dev.decant.store.catalog.Lines;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
-import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
@@ -55,7 +54,7 @@ public final class Trios implements Drive.Watcher {
     private final Map<Name, Trio> trios = new LinkedHashMap<>();
     private final Map<Folder, Member> members = new HashMap<>();
     private final Map<SimulatedNode, Set<Member>> joining = new HashMap<>();
-    private final Set<ReplicaId> admittedByWord = new HashSet<>();
+    private final Set<String> admittedByWord = new HashSet<>();
     private final Set<Integer> abandoned = new HashSet<>();
     private final List<Listener> listeners = new ArrayList<>();
 
@@ -93,13 +92,13 @@ public final class Trios implements Drive.Watcher {
     }
 
     /** By an operator's word this holder stands for its seat, so what only the earlier ones had counts as lost. */
-    void giveUpBefore(ReplicaId successor) {
+    public void giveUpBefore(String successor) {
         admittedByWord.add(successor);
-        of(successor.group(), store.sites().indexOf(successor.site())).members().forEach(this::heedWord);
+        all().forEach(trio -> trio.members().forEach(this::heedWord));
     }
 
     private void heedWord(Member member) {
-        if (admittedByWord.remove(member.id())) {
+        if (!admittedByWord.isEmpty() && admittedByWord.remove(member.id().toString()) && !member.isAdmitted) {
             losing(member.folder());
             member.isAdmitted = true;
             lost(member.folder());
@@ -150,6 +149,7 @@ public final class Trios implements Drive.Watcher {
     @Override
     public void thrownAway(Folder folder, DiskImage before) {
         Member member = requireNonNull(members.get(folder));
+        member.hasLeft |= member.node().node().report().replaced().contains(member.id());
         before.shards().stream()
                 .filter(had -> !Group.isCatalog(had.shard().group()))
                 .forEach(had -> listeners.forEach(it -> it.erased(member, had.shard(), before)));

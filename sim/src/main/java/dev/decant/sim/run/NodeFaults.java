@@ -38,6 +38,7 @@ final class NodeFaults {
     private final String hotRing;
     private final double strays;
     private final CatalogLoss catalogLoss;
+    private final MachineChanges machines;
 
     NodeFaults(Nemesis nemesis, World world) {
         this.nemesis = nemesis;
@@ -48,6 +49,7 @@ final class NodeFaults {
         hotRing = nemesis.anyRing();
         strays = random.oneOf(1.0, 0.5, 0.05);
         catalogLoss = new CatalogLoss(store);
+        machines = new MachineChanges(nemesis, store);
     }
 
     /** Those that bring failed writes to light. */
@@ -57,7 +59,7 @@ final class NodeFaults {
 
     /** Those for which no request may fail. */
     List<Runnable> gentle() {
-        return List.of(this::skew);
+        return List.of(this::skew, this::changeMachines);
     }
 
     List<Runnable> harsh() {
@@ -75,6 +77,7 @@ final class NodeFaults {
                 this::damage,
                 this::die,
                 this::replace,
+                () -> machines.removeWhileDown(anyNode()),
                 this::pause,
                 this::isolate,
                 this::fillDisks,
@@ -171,6 +174,19 @@ final class NodeFaults {
                             == 2) {
                 store.operator().nameSuccessor(old.get(), store.operator().spareFor(trio));
             }
+        }
+    }
+
+    private void changeMachines() {
+        random.<Consumer<SimulatedNode>>oneOf(
+                        machines::add, machines::drain, machines::replace, machines::replace, machines::list)
+                .accept(anyNode());
+    }
+
+    /** For one that has been drained and removed. */
+    void switchOff(SimulatedNode node) {
+        if (mayLose(member -> member.node().equals(node))) {
+            node.die();
         }
     }
 

@@ -28,7 +28,8 @@ record SmallLimits(
         Duration notificationPollBusy,
         Duration notificationPollIdle,
         Duration roundRest,
-        Duration repairRound)
+        Duration repairRound,
+        Duration replaceAfter)
         implements Limits {
 
     static SmallLimits draw(SeededRandom random, Duration lease, boolean isFair) {
@@ -51,7 +52,8 @@ record SmallLimits(
                 eagerPolls ? real.notificationPollBusy() : ofMillis(150),
                 eagerPolls ? real.notificationPollIdle() : ofMillis(700),
                 ofSeconds(random.oneOf(10, 30)),
-                ofSeconds(random.oneOf(4, 15, 60)));
+                ofSeconds(random.oneOf(4, 15, 60)),
+                random.oneOf(ofSeconds(5), ofSeconds(20), real.replaceAfter()));
     }
 
     @Override

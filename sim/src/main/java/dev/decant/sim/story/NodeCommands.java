@@ -42,6 +42,7 @@ final class NodeCommands {
             case "node" -> StoryWorld.matching(words.word(1), store.nodes()).forEach(node -> strike(node, words));
             case "wire" -> traps.awaitNext(wire.set(words));
             case "unwire" -> wire.clear();
+            case "give-up" -> stage.world().await(store.operator().giveUpTheDead(stage.site(words.after("in"))));
             case "kill" -> ringIn(words).forEach(SimulatedNode::kill);
             case "reboot" -> rejoin(ringIn(words).subList(0, words.number("replicas", 1)), SimulatedNode::cutPower);
             case "lose-disks" -> rejoin(ringIn(words), SimulatedNode::empty);
@@ -80,6 +81,11 @@ final class NodeCommands {
                 case "slow" ->
                     node.drive().setSlow(StoryCommand.duration(words.word(3)).toNanos());
                 case "replace" -> replace(node);
+                case "grow" -> {
+                    SimulatedNode added =
+                            store.addNode(node.self().site(), node.self().ring());
+                    stage.world().await(store.operator().order(added, changes -> changes.add(added.self())));
+                }
                 case "admit" -> requireNonNull(successors.get(node)).forEach(store.operator()::giveUpBefore);
                 default -> throw new IllegalArgumentException("no such fault of a node: " + fault);
             }

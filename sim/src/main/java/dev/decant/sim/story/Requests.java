@@ -57,6 +57,8 @@ final class Requests {
             "add",
             "tables",
             "retire",
+            "drain",
+            "remove",
             "sites");
 
     private static final String BY = "operator";
@@ -157,6 +159,9 @@ final class Requests {
                                                 .map(it -> List.of(it.split(",")))
                                                 .orElse(List.of()))));
             case "retire" -> ok(role.sites().retire(List.of(words.word(1).split(","))));
+            case "drain" -> ok(role.nodes().drain(words.word(1)).thenCompose(role.nodes()::order));
+            case "remove" ->
+                ok(role.nodes().remove(words.word(1), words.has("accept-loss")).thenCompose(role.nodes()::order));
             case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
             case "drop" -> ok(role.tables().delete(tableIn(words), retain, words.option("key"), BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);

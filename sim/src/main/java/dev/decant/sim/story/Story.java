@@ -108,6 +108,7 @@ public final class Story {
                 awaitCue(() -> timesSeen(words.word(2)) > before);
             }
             case "nodes" -> ending.eventually("P4", world.nodes()::unready);
+            case "machines" -> ending.awaitMachines();
             case "document" -> ending.eventually("P1", () -> unread(words.word(2), words.word(3)));
             case "table" -> ending.eventually("P4", this::unready);
             case "agreement" -> ending.eventually("P3", ending::disagreement);

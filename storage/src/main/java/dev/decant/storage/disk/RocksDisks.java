@@ -13,9 +13,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +44,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
     private final DiskActivity activity;
     private final NoteFile note;
     private final Optional<byte[]> noteAtStart;
+    private final Set<String> foldersAtStart = new HashSet<>();
     private final Room room;
     private final BadSectors badSectors = new BadSectors(System::nanoTime);
     private final RocksEngine engine;
@@ -70,6 +73,8 @@ public final class RocksDisks implements Disks, AutoCloseable {
         proofs.dropOrphans();
         note = new NoteFile(folder);
         noteAtStart = note.latest();
+        foldersAtStart.addAll(Folders.names(folder.resolve("replicas")));
+        Folders.names(folder.resolve(ASIDE)).forEach(name -> foldersAtStart.add(name.replaceFirst("\\.[0-9]+$", "")));
         room = new Room(folder);
         RocksLibrary.load();
         engine = new RocksEngine(setup.memoryBytes, setup.cores);
@@ -216,6 +221,11 @@ public final class RocksDisks implements Disks, AutoCloseable {
             Folders.sync(Folders.parentOf(from));
         }
         return to;
+    }
+
+    @Override
+    public boolean hadFolderOf(ReplicaId replica) {
+        return foldersAtStart.contains(replica.toString());
     }
 
     @Override

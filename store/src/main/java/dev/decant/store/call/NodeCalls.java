@@ -3,6 +3,7 @@ package dev.decant.store.call;
 import dev.decant.store.call.Call.Callee;
 import dev.decant.store.call.Call.Nothing;
 import dev.decant.store.format.Charter;
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Tag;
@@ -35,7 +36,19 @@ public final class NodeCalls {
     public static final Call<Start, Nothing> WITNESSED =
             new Call<>(85, "witnessed", Callee.NODE, Lane.CLIENT, Start.class, Nothing.class);
 
+    /** Tells a node of the catalog's successors, and gives all that it then knows of. */
+    public static final Call<Successors, Successors> SUCCESSORS =
+            new Call<>(86, "successors", Callee.NODE, Lane.CLIENT, Successors.class, Successors.class);
+
+    /** Has a node read its standing and its groups now. It only saves time. */
+    public static final Call<Nothing, Nothing> LEARN =
+            new Call<>(87, "learn", Callee.NODE, Lane.CLIENT, Nothing.class, Nothing.class);
+
     private NodeCalls() {}
+
+    /** @param mustKeep whether the answer waits until the node has them on its disk */
+    public record Successors(
+            @Tag(1) List<Holder> holders, @Tag(2) boolean mustKeep) {}
 
     /**
      * @param isSure whether it has read the fences from its site's catalog in this run, so that its charter is no old one
@@ -49,7 +62,11 @@ public final class NodeCalls {
     /** @param id random, and drawn anew at each start of a node */
     public record Start(@Tag(1) long id) {}
 
-    /** @param waitingFor why the node is not ready, or empty if it has learnt its replicas and they all vote */
+    /**
+     * @param waitingFor why the node is not ready, or empty if it has learnt its replicas and they all vote
+     * @param replaced the replicas whose places others have taken, and whose folders it has yet to carry from and delete
+     * @param isStopping whether it is about to stop, unless it finds that a neighbour is too
+     */
     public record Report(
             @Tag(1) NodeRef node,
             @Tag(2) String waitingFor,
@@ -58,7 +75,22 @@ public final class NodeCalls {
             @Tag(5) long freeBytes,
             @Tag(6) long rowsPerSecond,
             @Tag(7) long compacting,
-            @Tag(8) long setAside) {
+            @Tag(8) long setAside,
+            @Tag(9) List<ReplicaId> replaced,
+            @Tag(10) boolean isStopping,
+            @Tag(11) boolean isRemoved) {
+        public Optional<ReplicaReport> of(ReplicaId replica) {
+            return replicas.stream().filter(it -> it.id().equals(replica)).findFirst();
+        }
+
+        public boolean votesIn(ReplicaId replica) {
+            return of(replica).filter(it -> it.waitingFor().isEmpty()).isPresent();
+        }
+
+        public boolean hasFailedDisk() {
+            return replicas.stream().anyMatch(ReplicaReport::hasFailed);
+        }
+
         public boolean isReady() {
             return waitingFor.isEmpty();
         }
@@ -67,9 +99,11 @@ public final class NodeCalls {
     /**
      * @param waitingFor why it does not vote, or empty if it does
      * @param hasFailed whether that is its disk, so that it is not even catching up
+     * @param bytes what it takes of the disk
      */
     public record ReplicaReport(
             @Tag(1) ReplicaId id,
             @Tag(2) String waitingFor,
-            @Tag(3) boolean hasFailed) {}
+            @Tag(3) boolean hasFailed,
+            @Tag(4) long bytes) {}
 }

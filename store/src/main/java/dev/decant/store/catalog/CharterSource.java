@@ -4,11 +4,13 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Peers;
 import dev.decant.store.format.Charter;
+import dev.decant.store.format.Holder;
 import dev.decant.store.port.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process's copy of the charter, which it gets from a seed. It never changes to another cluster's. */
@@ -18,6 +20,7 @@ public final class CharterSource {
     private final Peers peers;
     private Optional<Charter> known = Optional.empty();
     private @Nullable CompletableFuture<Charter> asking;
+    private Consumer<Charter> listener = charter -> {};
 
     CharterSource(Network network, StoreAccess access, Duration timeout) {
         this.access = access;
@@ -70,7 +73,7 @@ public final class CharterSource {
         return first;
     }
 
-    /** Takes a first charter, or the fences of a later one. It refuses another cluster's. */
+    /** Takes a first charter, or the fences and successors of a later one. It refuses another cluster's. */
     public Charter adopt(Charter charter) {
         long expected = known.map(Charter::cluster).orElse(access.cluster());
         if (expected != 0 && expected != charter.cluster()) {
@@ -78,6 +81,7 @@ public final class CharterSource {
                     "it has met cluster %016x, but belongs to %016x".formatted(charter.cluster(), expected));
         }
         known = known.or(() -> Optional.of(charter));
+        learnHolders(charter.successors());
         return learn(charter.fences());
     }
 
@@ -86,5 +90,19 @@ public final class CharterSource {
             known = known.map(it -> it.with(fences));
         }
         return known.orElseThrow();
+    }
+
+    public void learnHolders(List<Holder> holders) {
+        Charter before = known.orElseThrow();
+        Charter after = holders.isEmpty() ? before : before.withHolders(holders);
+        if (!after.equals(before)) {
+            known = Optional.of(after);
+            listener.accept(after);
+        }
+    }
+
+    /** Tells the listener whenever the catalog's holders change. */
+    void onNewHolders(Consumer<Charter> other) {
+        listener = listener.andThen(other);
     }
 }

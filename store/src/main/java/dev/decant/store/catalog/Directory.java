@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The facts about nodes and groups, which lie in the catalog that all sites share, and one process's cache of the groups. */
 public final class Directory implements GroupViews {
@@ -30,25 +31,40 @@ public final class Directory implements GroupViews {
     /** The groups that are in some sites only. */
     private static final MetadataPartition HOSTED = MetadataPartition.everywhere("hosted");
 
+    private static final MetadataPartition NEWS =
+            MetadataPartition.everywhere("successors").keptFor(Duration.ofMinutes(1));
     private static final String FOUNDING = "-";
     private static final int PAGE_LINES = 1000;
     private static final int WRITES_AT_ONCE = 32;
-    private static final long DOUBT_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final int SAMPLED_GROUPS = 16;
+    private static final Duration DOUBT_EVERY = Duration.ofSeconds(2);
+    private static final Duration FRESH_FOR = Duration.ofMillis(200);
+    private static final Duration FRESH_WITHIN = Duration.ofSeconds(1);
+
+    private record Look(long at, CompletableFuture<?> ended) {}
 
     private final ProtocolLoop loop;
     private final CharterSource charters;
     private final Hosts hosts;
+    private final CatalogHolders catalogHolders;
     private final Supplier<MetadataStore> metadata;
     private final Map<Long, Group> groups = new HashMap<>();
     private final Map<Long, CompletableFuture<Group>> loading = new HashMap<>();
-    private final Map<Long, Long> lastDoubted = new HashMap<>();
+    private final Map<Long, Look> looks = new HashMap<>();
 
     /** @param metadata asks this directory where the catalog's own groups are, which the charter tells */
-    Directory(ProtocolLoop loop, CharterSource charters, Supplier<MetadataStore> metadata, Hosts hosts) {
+    Directory(
+            ProtocolLoop loop,
+            CharterSource charters,
+            CatalogHolders catalogHolders,
+            Supplier<MetadataStore> metadata,
+            Hosts hosts) {
         this.hosts = hosts;
         this.loop = loop;
         this.charters = charters;
+        this.catalogHolders = catalogHolders;
         this.metadata = metadata;
+        charters.onNewHolders(charter -> charter.catalogs().forEach(this::remember));
     }
 
     @Override
@@ -78,11 +94,44 @@ public final class Directory implements GroupViews {
 
     @Override
     public void doubt(long id) {
-        Long last = lastDoubted.get(id);
-        if (last == null || loop.nanos() - last > DOUBT_NANOS) {
-            lastDoubted.put(id, loop.nanos());
-            Async.bestEffort(readGroup(id));
+        lookAgain(id, DOUBT_EVERY);
+    }
+
+    @Override
+    public CompletableFuture<Group> fresh(Group known) {
+        return lookAgain(known.id(), FRESH_FOR).thenApply(ended -> remember(known));
+    }
+
+    private CompletableFuture<?> lookAgain(long id, Duration unlessWithin) {
+        Look last = looks.get(id);
+        if (last == null || loop.nanos() - last.at > unlessWithin.toNanos()) {
+            CompletableFuture<Void> ended = Async.sleep(loop, FRESH_WITHIN);
+            last = new Look(loop.nanos(), ended);
+            looks.put(id, last);
+            Async.bestEffort(Group.isCatalog(id) ? catalogHolders.askAround(id) : readGroup(id))
+                    .thenRun(() -> ended.complete(null));
         }
+        return last.ended;
+    }
+
+    /** A process that has left a group alone would otherwise go on to call machines that have been switched off since. */
+    public CompletableFuture<Void> hearOfSuccessors() {
+        return MetadataReads.all(metadata.get()::poll, NEWS, PAGE_LINES)
+                .thenAccept(lines -> lines.forEach(it -> heardOf(Tagged.decode(Holder.class, it.value()))));
+    }
+
+    private void heardOf(Holder holder) {
+        groups.computeIfPresent(
+                holder.id().group(),
+                (same, known) -> known.holders().contains(holder) ? known : known.merge(List.of(holder)));
+    }
+
+    /** Of some nodes that hold replicas. */
+    Stream<String> knownAddressesIn(String site) {
+        return groups.values().stream()
+                .limit(SAMPLED_GROUPS)
+                .flatMap(it -> it.latestIn(site).stream())
+                .map(it -> it.node().address());
     }
 
     /** By a read of this site's quorum that begins after this call. */
@@ -150,19 +199,34 @@ public final class Directory implements GroupViews {
     /** Writes that a successor is named or, if it says so, admitted. */
     public CompletableFuture<Void> record(Holder holder) {
         long id = holder.id().group();
-        MetadataRow line = new MetadataRow(holder.id().toString(), holder.admitted() ? 2 : 1, Tagged.encode(holder));
+        if (Group.isCatalog(id)) {
+            return charters.get().thenCompose(charter -> catalogHolders.record(holder));
+        }
+        MetadataRow line = lineOf(holder);
         return index(replicasOf(holder.node().name()), id)
                 .thenCompose(indexed -> metadata.get().write(holdersOf(id), List.of(line)))
-                .thenRun(() -> groups.computeIfPresent(id, (same, known) -> known.merge(List.of(holder))));
+                .thenRun(() -> {
+                    heardOf(holder);
+                    Async.bestEffort(metadata.get().write(NEWS, List.of(line)));
+                });
     }
 
-    CompletableFuture<Void> recordNodes(List<NodeRef> nodes) {
+    static MetadataRow lineOf(Holder holder) {
+        return new MetadataRow(holder.id().toString(), holder.admitted() ? 2 : 1, Tagged.encode(holder));
+    }
+
+    /** In this site. The others hear of them in time. */
+    public CompletableFuture<Void> list(List<NodeRef> nodes) {
         return metadata.get()
                 .write(
                         NODES,
                         nodes.stream()
                                 .map(it -> new MetadataRow(it.name(), 1, Tagged.encode(it)))
-                                .toList())
+                                .toList());
+    }
+
+    CompletableFuture<Void> recordNodes(List<NodeRef> nodes) {
+        return list(nodes)
                 .thenCompose(written ->
                         MetadataReads.all((from, limit) -> metadata.get().settle(NODES, from, limit), PAGE_LINES))
                 .thenAccept(settled -> {});

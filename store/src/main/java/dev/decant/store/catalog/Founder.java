@@ -79,7 +79,7 @@ public final class Founder {
         String ring = PlacementName.parse(placement).ring();
         return store.sites()
                 .thenApply(all -> among(all, only))
-                .thenCompose(sites -> store.directory().nodes().thenCompose(nodes -> {
+                .thenCompose(sites -> store.nodes().open().thenCompose(nodes -> {
                     GroupPlanner planner = new GroupPlanner(nodes, ring, sites);
                     List<Group> groups = Stream.generate(() -> planner.plan(
                                     store.loop().random().nextLong(Group.FIRST_DRAWN, 1L << 56),

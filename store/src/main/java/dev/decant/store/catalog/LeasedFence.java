@@ -69,7 +69,8 @@ record LeasedFence(StoreClient store, CatalogStore catalog) implements SiteFence
                     // When the site has lost its power, these nodes' own notes are all that says whom not to wait for.
                     Group group = charter.catalog(Group.CATALOG);
                     if (group.candidatesIn(store.access().site()).stream()
-                                    .filter(it -> told.contains(it.node().name()))
+                                    .filter(it -> it.admitted()
+                                            && told.contains(it.node().name()))
                                     .count()
                             < group.quorum()) {
                         throw new Unavailable("a quorum of the catalog's nodes to note the fence");

@@ -20,6 +20,7 @@ public final class StoreClient {
     private final StoreLimits limits;
     private final CharterSource charters;
     private final Directory directory;
+    private final CatalogHolders catalogHolders = new CatalogHolders(this);
     private final Quorums quorums;
     private final QuorumRows rows;
     private final CatalogStore catalog;
@@ -31,8 +32,8 @@ public final class StoreClient {
         this.access = access;
         this.limits = limits;
         this.charters = new CharterSource(network, access, limits.callTimeout());
-        this.directory =
-                new Directory(loop, charters, this::metadata, new Hosts(loop, access, charters, this::catalog));
+        this.directory = new Directory(
+                loop, charters, catalogHolders, this::metadata, new Hosts(loop, access, charters, this::catalog));
         this.quorums = new Quorums(loop, charters.peers(), directory, limits);
         this.rows = new QuorumRows(loop, quorums, limits);
         this.catalog = new CatalogStore(loop, quorums, rows, charters, limits);
@@ -60,6 +61,14 @@ public final class StoreClient {
 
     public Directory directory() {
         return directory;
+    }
+
+    public CatalogHolders catalogHolders() {
+        return catalogHolders;
+    }
+
+    public NodeRegister nodes() {
+        return new NodeRegister(this);
     }
 
     public Quorums quorums() {

@@ -56,4 +56,26 @@ public record Charter(
                 catalogs,
                 Stream.concat(fences.stream(), more.stream()).distinct().toList());
     }
+
+    /** The holders that have been named since their groups were made. */
+    public List<Holder> successors() {
+        return catalogs.stream()
+                .flatMap(it -> it.holders().stream())
+                .filter(it -> it.id().rank() > 0)
+                .toList();
+    }
+
+    /** Those of groups and sites that it does not know are left out. */
+    public Charter withHolders(List<Holder> more) {
+        return new Charter(
+                cluster,
+                sites,
+                catalogs.stream()
+                        .map(group -> group.merge(more.stream()
+                                .filter(it -> it.id().group() == group.id()
+                                        && group.sites().contains(it.site()))
+                                .toList()))
+                        .toList(),
+                fences);
+    }
 }

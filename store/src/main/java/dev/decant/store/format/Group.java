@@ -95,6 +95,13 @@ public record Group(
         return candidates;
     }
 
+    /** Where a site's replicas are, or are going: each seat's holder of the highest rank, by seat. */
+    public List<Holder> latestIn(String site) {
+        Map<Integer, Holder> latest = new TreeMap<>();
+        holders.stream().filter(it -> it.site().equals(site)).forEach(it -> latest.put(it.seat(), it));
+        return List.copyOf(latest.values());
+    }
+
     public Group merge(List<Holder> others) {
         Map<ReplicaId, Holder> all = new TreeMap<>();
         Stream.concat(holders.stream(), others.stream())

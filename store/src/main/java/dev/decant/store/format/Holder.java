@@ -19,6 +19,16 @@ public record Holder(
         return new Holder(id, node, true);
     }
 
+    /**
+     * The next holder of this seat.
+     *
+     * @param tie random, since two who name a successor at once must not give two nodes one replica
+     */
+    public Holder successorOn(NodeRef other, int tie) {
+        long rank = (((id.rank() >>> Integer.SIZE) + 1) << Integer.SIZE) | Integer.toUnsignedLong(tie);
+        return new Holder(new ReplicaId(id.group(), id.site(), id.seat(), rank), other, false);
+    }
+
     @Override
     public String toString() {
         return "group " + Group.nameOf(id.group()) + " on " + node.name();

@@ -21,10 +21,12 @@ final class HostedReplica implements Roster {
     private final StoreClient store;
     private final SiteLease lease;
     private final BooleanSupplier hasSeenFounding;
+    private final BooleanSupplier isRemoved;
     private final Replica replica;
     private Group group;
     private OptionalLong runToldToGoOn = OptionalLong.empty();
     private boolean isNextRunTold;
+    private boolean owesAdmission;
 
     HostedReplica(
             Holder self,
@@ -32,13 +34,19 @@ final class HostedReplica implements Roster {
             StoreClient store,
             SiteLease lease,
             BooleanSupplier hasSeenFounding,
+            BooleanSupplier isRemoved,
             Function<Roster, Replica> make) {
         this.self = self;
         this.group = group;
         this.store = store;
         this.lease = lease;
         this.hasSeenFounding = hasSeenFounding;
+        this.isRemoved = isRemoved;
         this.replica = make.apply(this);
+    }
+
+    Holder self() {
+        return self;
     }
 
     Replica replica() {
@@ -76,12 +84,25 @@ final class HostedReplica implements Roster {
 
     @Override
     public CompletableFuture<Group> readGroup() {
-        return store.directory().readGroup(group.id());
+        return Group.isCatalog(group.id())
+                ? store.catalogHolders().readFromSeats(group.id())
+                : store.directory().readGroup(group.id());
     }
 
     @Override
     public CompletableFuture<Void> admit() {
-        return store.directory().record(self.admit());
+        owesAdmission = true;
+        return store.directory().record(self.admit()).thenRun(() -> owesAdmission = false);
+    }
+
+    @Override
+    public boolean owesAdmission() {
+        return owesAdmission;
+    }
+
+    @Override
+    public boolean isRemoved() {
+        return isRemoved.getAsBoolean();
     }
 
     @Override

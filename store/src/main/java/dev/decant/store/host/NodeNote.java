@@ -14,4 +14,5 @@ record NodeNote(
         @Tag(1) String node,
         @Tag(2) Charter charter,
         @Tag(3) List<Group> groups,
-        @Tag(4) boolean isWhole) {}
+        @Tag(4) boolean isWhole,
+        @Tag(5) boolean isRemoved) {}

@@ -67,14 +67,14 @@ final class SiteLease {
      */
     private CompletableFuture<Void> askNodes(Charter charter) {
         Group catalog = charter.catalog(Group.CATALOG);
-        return Async.map(catalog.candidatesIn(site), this::greet)
+        return Async.map(admittedIn(catalog, site), this::greet)
                 .thenCompose(here -> here.contains(true)
                         ? Async.done()
                         : Async.map(
                                         catalog.sites().stream()
                                                 .filter(store.charters()::isPartner)
                                                 .toList(),
-                                        other -> ask(catalog.candidatesIn(other))
+                                        other -> ask(admittedIn(catalog, other))
                                                 .thenApply(heard -> heard ? site : other))
                                 .thenAccept(silent -> silent.stream()
                                         .filter(other ->
@@ -83,6 +83,10 @@ final class SiteLease {
                                         .ifPresent(other -> {
                                             throw new Unavailable("site " + other + " to say who is retired");
                                         })));
+    }
+
+    private static List<Holder> admittedIn(Group catalog, String site) {
+        return catalog.candidatesIn(site).stream().filter(Holder::admitted).toList();
     }
 
     /** Whether one that is sure has answered, or else all. */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One run of a storage node. It may die at any moment. */
@@ -40,6 +41,8 @@ public final class StoreNode implements Network.Service {
     private final Transfers transfers;
     private final Dispatcher dispatcher;
     private final Map<ReplicaId, HostedReplica> hosted = new TreeMap<>();
+    private final ReplacedFolders replaced;
+    private final PlannedStop plannedStop;
     private final PeriodicTask learning;
     private final PeriodicTask renewing;
     private final long startedAt;
@@ -47,6 +50,8 @@ public final class StoreNode implements Network.Service {
     private CompletableFuture<Void> noting = Async.done();
     private String unlearnt = "its first look at the catalog";
     private long lastHurried;
+    private long lastSpread;
+    private boolean isRemoved;
     private boolean wasToldToGoOn;
     private boolean hasSeenFounding;
 
@@ -57,9 +62,12 @@ public final class StoreNode implements Network.Service {
         this.store = new StoreClient(ports.loop(), ports.network(), ports.events(), access, limits);
         this.lease = new SiteLease(store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn));
         this.transfers = new Transfers(ports, limits, store.quorums());
+        this.replaced = new ReplacedFolders(ports, store, transfers, hosted::remove);
+        this.plannedStop = new PlannedStop(store, transfers, () -> List.copyOf(hosted.values()));
         this.noted = ports.disks().note().map(bytes -> Tagged.decode(NodeNote.class, bytes));
         this.startedAt = ports.loop().nanos();
         this.lastHurried = startedAt;
+        this.lastSpread = startedAt;
         this.learning = new PeriodicTask(
                 ports.loop(),
                 ports.events(),
@@ -88,6 +96,11 @@ public final class StoreNode implements Network.Service {
             goOn();
             return CompletableFuture.completedFuture(Call.NOTHING);
         });
+        own.on(NodeCalls.SUCCESSORS, (site, told) -> noteSuccessors(told));
+        own.on(NodeCalls.LEARN, (site, nothing) -> {
+            learning.hurry();
+            return CompletableFuture.completedFuture(Call.NOTHING);
+        });
         transfers.serve(own);
         noted.ifPresent(this::recall);
     }
@@ -101,6 +114,7 @@ public final class StoreNode implements Network.Service {
                             .formatted(note.node(), note.charter().cluster()));
         }
         store.charters().adopt(note.charter());
+        isRemoved = note.isRemoved();
     }
 
     public void start() {
@@ -109,8 +123,14 @@ public final class StoreNode implements Network.Service {
         noted.ifPresent(note -> note.groups().forEach(this::host));
     }
 
+    /** Done at a moment at which {@link #stop} costs no shard its quorum. The node serves until then. */
+    public CompletableFuture<Void> awaitSafeStop(Consumer<String> onObstacle) {
+        return plannedStop.awaitSafeMoment(onObstacle);
+    }
+
     public CompletableFuture<Void> stop() {
         learning.stop();
+        replaced.stop();
         renewing.stop();
         return Async.map(List.copyOf(hosted.values()), it -> it.replica().stop())
                 .thenAccept(stopped -> {});
@@ -123,10 +143,12 @@ public final class StoreNode implements Network.Service {
 
     public NodeCalls.Report report() {
         List<NodeCalls.ReplicaReport> reports = hosted.entrySet().stream()
+                .filter(it -> !it.getValue().replica().isReplaced())
                 .map(it -> new NodeCalls.ReplicaReport(
                         it.getKey(),
                         it.getValue().replica().waitingFor(),
-                        it.getValue().replica().hasFailed()))
+                        it.getValue().replica().hasFailed(),
+                        it.getValue().replica().usedBytes()))
                 .toList();
         String waitingFor = reports.stream()
                 .map(NodeCalls.ReplicaReport::waitingFor)
@@ -137,13 +159,19 @@ public final class StoreNode implements Network.Service {
         Disks.Load load = ports.disks().load();
         return new NodeCalls.Report(
                 self,
-                waitingFor,
+                isRemoved ? "nothing: it has been removed from its cluster" : waitingFor,
                 reports,
                 space.usedBytes(),
                 space.freeBytes(),
                 load.rowsPerSecond(),
                 load.compacting(),
-                load.setAside());
+                load.setAside(),
+                hosted.values().stream()
+                        .filter(it -> it.replica().isReplaced())
+                        .map(it -> it.self().id())
+                        .toList(),
+                plannedStop.isStopping(),
+                isRemoved);
     }
 
     /** A catalog without a quorum may be waiting for the very neighbour that an operator starts once this node is ready. */
@@ -178,13 +206,20 @@ public final class StoreNode implements Network.Service {
                 learning.hurry();
                 // Whoever made the group may have died before listing it for this node, whose neighbours then wait for
                 // it.
-                Async.bestEffort(store.directory().readGroup(id.group()).thenAccept(this::host));
+                Async.bestEffort(store.directory()
+                        .readGroup(id.group())
+                        .thenCompose(this::withSuccessors)
+                        .thenAccept(this::host));
             }
             throw new Unavailable("it has not heard that it holds group " + Group.nameOf(id.group()));
         }
         return found.replica()
                 .current()
                 .orElseThrow(() -> new Unavailable(found.replica().waitingFor()));
+    }
+
+    private CompletableFuture<Group> withSuccessors(Group group) {
+        return Group.isCatalog(group.id()) ? store.directory().fresh(group) : CompletableFuture.completedFuture(group);
     }
 
     private CompletableFuture<Void> learn() {
@@ -194,10 +229,17 @@ public final class StoreNode implements Network.Service {
                 .get()
                 .thenCompose(charter -> {
                     charter.catalogs().forEach(this::host);
+                    spreadSuccessors();
                     // A full disk must not keep the node from learning. Without the note it only starts more slowly.
                     return Async.bestEffort(keepNote());
                 })
-                .thenCompose(kept -> directory.groupIdsOf(self.name()))
+                .thenCompose(kept -> CompletableFuture.allOf(
+                                store.nodes()
+                                        .standingOf(self)
+                                        .thenAccept(
+                                                it -> isRemoved |= it.stage().isRemoved()),
+                                store.catalogHolders().compareWithCopy(self).thenRun(this::hostCatalogs))
+                        .thenCombine(directory.groupIdsOf(self.name()), (read, ids) -> ids))
                 .thenCompose(ids -> Async.map(ids, id -> directory.readGroup(id).thenAccept(this::host)))
                 .thenCompose(all -> Async.bestEffort(keepNote(true)))
                 .whenComplete((learnt, failure) -> unlearnt = failure == null || unlearnt.isEmpty()
@@ -205,15 +247,43 @@ public final class StoreNode implements Network.Service {
                         : "the catalog: " + Async.cause(failure).getMessage());
     }
 
-    private void host(Group group) {
+    private void spreadSuccessors() {
+        long now = ports.loop().nanos();
+        if (now - lastSpread > store.limits().probeEvery().toNanos()
+                && hosted.keySet().stream().anyMatch(it -> Group.isCatalog(it.group()))) {
+            lastSpread = now;
+            store.catalogHolders().spread();
+        }
+    }
+
+    private CompletableFuture<NodeCalls.Successors> noteSuccessors(NodeCalls.Successors told) {
+        store.charters().learnHolders(told.holders());
+        hostCatalogs();
+        return (told.mustKeep() ? keepNote() : Async.done())
+                .thenApply(kept -> new NodeCalls.Successors(
+                        store.charters().known().orElseThrow().successors(), false));
+    }
+
+    private void hostCatalogs() {
+        store.charters().known().orElseThrow().catalogs().forEach(this::host);
+    }
+
+    private void host(Group heard) {
+        if (!learning.isStarted()) {
+            return;
+        }
+        Group group = store.directory().remember(heard);
         for (Holder holder : group.holders()) {
-            if (holder.node().name().equals(self.name()) && !hosted.containsKey(holder.id()) && learning.isStarted()) {
+            if (holder.node().name().equals(self.name())
+                    && !hosted.containsKey(holder.id())
+                    && mayHaveFolder(group, holder)) {
                 HostedReplica added = new HostedReplica(
                         holder,
-                        store.directory().remember(group),
+                        group,
                         store,
                         lease,
                         () -> hasSeenFounding,
+                        () -> isRemoved,
                         roster -> new Replica(new ReplicaContext(
                                 holder, ports, store.limits(), store.quorums(), roster, transfers, this::equip)));
                 hosted.put(holder.id(), added);
@@ -223,7 +293,13 @@ public final class StoreNode implements Network.Service {
                 }
                 added.replica().start();
             }
+            Optional.ofNullable(hosted.get(holder.id())).ifPresent(replaced::attendTo);
         }
+    }
+
+    private boolean mayHaveFolder(Group group, Holder own) {
+        return !group.isSuperseded(own.id())
+                || (!replaced.knows(own.id()) && ports.disks().hadFolderOf(own.id()));
     }
 
     private void equip(LocalReplica run) {
@@ -256,9 +332,11 @@ public final class StoreNode implements Network.Service {
                         noted.stream().flatMap(it -> it.groups().stream()))
                 .filter(it -> !Group.isCatalog(it.id()))
                 .map(store.directory()::remember)
+                .filter(group -> group.holders().stream()
+                        .anyMatch(it -> it.node().name().equals(self.name()) && !group.isSuperseded(it.id())))
                 .distinct()
                 .toList();
-        NodeNote note = new NodeNote(self.name(), store.charters().known().orElseThrow(), groups, isWhole);
+        NodeNote note = new NodeNote(self.name(), store.charters().known().orElseThrow(), groups, isWhole, isRemoved);
         if (!noted.equals(Optional.of(note)) || noting.isCompletedExceptionally()) {
             noted = Optional.of(note);
             noting = ports.disks().keepNote(Tagged.encode(note));

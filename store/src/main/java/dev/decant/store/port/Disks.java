@@ -37,6 +37,11 @@ public interface Disks {
     /** Deletes a closed folder, for good. */
     CompletableFuture<Void> delete(ReplicaId replica);
 
+    /** False only if the replica had no folder at the start, not even one that was set aside. */
+    default boolean hadFolderOf(ReplicaId replica) {
+        return true;
+    }
+
     /** The node's note as it was at the start, unless there was none or it was damaged. It may be an old one. */
     Optional<byte[]> note();
 

@@ -25,4 +25,9 @@ public interface GroupViews {
                 .thenApply(host -> host.orElseThrow(() -> new Unavailable("placement %s, whose sites are all retired"
                         .formatted(PlacementName.shorten(group.placement())))));
     }
+
+    /** The holders in this view have given no quorum. It gives a later one if that can be had soon, and never fails. */
+    default CompletableFuture<Group> fresh(Group known) {
+        return CompletableFuture.completedFuture(known);
+    }
 }

@@ -94,6 +94,8 @@ public final class Quorums {
         final List<Answer<A>> answers = new ArrayList<>(Group.FULL_SEATS);
         final List<String> reasons = new ArrayList<>();
         int asked;
+        boolean hasLookedAgain;
+        boolean isLooking;
 
         Poll(
                 Group group,
@@ -114,12 +116,32 @@ public final class Quorums {
                         .whenComplete((answer, failure) -> heard(holder, answer, failure));
             }
             if (!quorum.isDone() && answers.size() + reasons.size() == holders.size()) {
-                String why = reasons.isEmpty() ? "a replica has started anew" : String.join("; ", reasons);
-                String ring = holders.isEmpty()
-                        ? ""
-                        : " of ring " + holders.get(0).node().ring();
-                quorum.completeExceptionally(new Unavailable("a quorum" + ring + " in " + site + " (" + why + ")"));
+                if (!hasLookedAgain) {
+                    askSuccessors();
+                } else if (!isLooking) {
+                    fail();
+                }
             }
+        }
+
+        /** Two of the replicas may have moved since this process last heard of the group. */
+        void askSuccessors() {
+            hasLookedAgain = true;
+            isLooking = true;
+            groups.fresh(group).thenAccept(now -> {
+                isLooking = false;
+                now.candidatesIn(site).stream()
+                        .filter(it -> group.holder(it.id()).isEmpty())
+                        .forEach(holders::add);
+                askRest();
+            });
+        }
+
+        void fail() {
+            String why = reasons.isEmpty() ? "a replica has started anew" : String.join("; ", reasons);
+            String ring =
+                    holders.isEmpty() ? "" : " of ring " + holders.get(0).node().ring();
+            quorum.completeExceptionally(new Unavailable("a quorum" + ring + " in " + site + " (" + why + ")"));
         }
 
         void askRest() {

@@ -1,15 +1,18 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Peers;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Term;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
+import dev.decant.store.port.Workers;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +42,7 @@ final class Clone {
     private long gatheredBytes;
     private long copiedBytes;
     private boolean isInTheWay;
+    private boolean isPaced;
     private boolean hasEnded;
 
     Clone(ReplicaContext context, GuardedDisk disk) {
@@ -53,6 +57,7 @@ final class Clone {
     /** A neighbour that votes, unless another is waiting for this replica. */
     CompletableFuture<Optional<Holder>> findSource() {
         return askNeighbours()
+                .thenApply(this::choosePace)
                 .thenApply(heard -> isAwaited(heard)
                         ? Optional.empty()
                         : heard.stream()
@@ -71,6 +76,17 @@ final class Clone {
                 .thenApply(asked -> heard);
     }
 
+    /** While every seat votes, the replica only changes machines, and that can wait for the budget. */
+    private List<Answer<?>> choosePace(List<Answer<?>> heard) {
+        isPaced = heard.stream()
+                        .filter(it -> it.voice().voting())
+                        .map(it -> it.from().seat())
+                        .distinct()
+                        .count()
+                == Group.FULL_SEATS;
+        return heard;
+    }
+
     private boolean isAwaited(List<Answer<?>> heard) {
         return context.isAdmitted(context.roster().group())
                 && heard.stream()
@@ -81,7 +97,7 @@ final class Clone {
         context.ports().loop().after(context.limits().probeEvery(), () -> {
             if (!hasEnded) {
                 askNeighbours().thenAccept(heard -> {
-                    isInTheWay = isAwaited(heard);
+                    isInTheWay = isAwaited(choosePace(heard));
                     watchNeighbours();
                 });
             }
@@ -98,7 +114,11 @@ final class Clone {
                 .thenAccept(begun -> next = Optional.of(begun.body()))
                 .thenCompose(begun -> Async.repeatWhile(
                         () -> next.isPresent(),
-                        () -> peers().call(source, PeerCalls.CLONE, next.orElseThrow(), timeout)
+                        () -> peers().call(
+                                        source,
+                                        PeerCalls.CLONE,
+                                        next.orElseThrow().paced(isPaced),
+                                        timeout)
                                 .thenCompose(it -> take(it.body()))))
                 .thenCompose(read -> Futures.all(storing))
                 .thenCompose(stored -> disk.write(new DiskBatch().delete(Disk.Column.STATE, Layout.halfClonedKey())))
@@ -135,7 +155,12 @@ final class Clone {
     }
 
     private CompletableFuture<Void> ingest(List<Disk.Entry> entries) {
-        return context.ports().workers().now(() -> disk.stage(entries)).thenCompose(file -> disk.ingest(List.of(file)));
+        Workers workers = context.ports().workers();
+        // Only the source waits for a hold to end, as it gives its snapshot up unless it is asked.
+        return (isPaced
+                        ? workers.paced(WorkPriority.HANDOVER, () -> disk.stage(entries))
+                        : workers.now(() -> disk.stage(entries)))
+                .thenCompose(file -> disk.ingest(List.of(file)));
     }
 
     /** It knows the terms that the neighbour knew, but has neither that one's own term nor its log. */

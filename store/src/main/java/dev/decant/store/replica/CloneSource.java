@@ -1,14 +1,18 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.replica.PeerCalls.ClonePage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a snapshot for each {@link Clone} that is being made of this replica, and gives it out page by page. */
 final class CloneSource {
@@ -16,9 +20,19 @@ final class CloneSource {
     /** A snapshot keeps purged rows on the disk, so it is closed once nobody has asked for this many timeouts. */
     private static final int IDLE_TIMEOUTS = 6;
 
+    private record Waiting(PeerCalls.CloneCursor at, CompletableFuture<ClonePage> page) {
+        boolean isAt(PeerCalls.CloneCursor other) {
+            return at.column() == other.column() && Arrays.equals(at.from(), other.from());
+        }
+    }
+
     private static final class Session {
         final CompletableFuture<Snapshot> snapshot;
         boolean wasAsked;
+
+        /** A page that was waiting for the budget when it was last asked for. */
+        @Nullable
+        Waiting waiting;
 
         Session(CompletableFuture<Snapshot> snapshot) {
             this.snapshot = snapshot;
@@ -70,13 +84,25 @@ final class CloneSource {
         }
         session.wasAsked = true;
         return session.snapshot
-                .thenCompose(snapshot -> core.workers().now(() -> read(snapshot, at)))
+                .thenCompose(snapshot -> at.isPaced()
+                        ? readPaced(session, snapshot, at)
+                        : core.workers().now(() -> read(snapshot, at)))
                 .thenApply(page -> {
                     if (page.next().isEmpty()) {
                         end(at.snapshot());
                     }
                     return page;
                 });
+    }
+
+    private CompletableFuture<ClonePage> readPaced(Session session, Snapshot snapshot, PeerCalls.CloneCursor at) {
+        if (session.waiting == null || !session.waiting.isAt(at)) {
+            session.waiting = new Waiting(at, core.workers().paced(WorkPriority.MOVE, () -> read(snapshot, at)));
+        }
+        return session.waiting.page.applyToEither(
+                Async.sleep(core.loop(), core.limits().probeEvery())
+                        .thenApply(late -> new ClonePage(List.of(), Optional.of(at))),
+                page -> page);
     }
 
     private ClonePage read(Snapshot snapshot, PeerCalls.CloneCursor at) {

@@ -58,9 +58,10 @@ final class Join {
                 .thenCompose(this::meetAll)
                 .thenCompose(met -> isInDoubt() ? remains.takeBack().thenCompose(taken -> lookFurther()) : Async.done())
                 .thenRun(this::requireQuorums)
-                .thenCompose(agreed -> core.context().isAdmitted(view)
-                        ? Async.done()
-                        : core.roster().admit())
+                .thenCompose(agreed ->
+                        core.context().isAdmitted(view) && !core.roster().owesAdmission()
+                                ? Async.done()
+                                : core.roster().admit())
                 .thenCompose(admitted -> stayShut())
                 .thenApply(open -> {
                     requireLatestTerm();

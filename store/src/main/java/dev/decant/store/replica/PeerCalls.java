@@ -151,10 +151,20 @@ final class PeerCalls {
 
     record Fills(@Tag(1) List<ShardRecord> filled, @Tag(2) Optional<Shard> next) {}
 
+    /** @param isPaced the page then waits for the budget. One that is not read yet comes back empty, with the same cursor */
     record CloneCursor(
             @Tag(1) long snapshot,
             @Tag(2) int column,
-            @Tag(3) byte[] from) {}
+            @Tag(3) byte[] from,
+            @Tag(4) boolean isPaced) {
+        CloneCursor(long snapshot, int column, byte[] from) {
+            this(snapshot, column, from, false);
+        }
+
+        CloneCursor paced(boolean paced) {
+            return new CloneCursor(snapshot, column, from, paced);
+        }
+    }
 
     record Pair(@Tag(1) byte[] key, @Tag(2) byte[] value) {}
 

@@ -70,6 +70,21 @@ public final class Replica {
         return opening.shown == null ? opening.progress.get() : opening.shown.waitingFor();
     }
 
+    /** Whether another node has taken its place, or has begun to. */
+    public boolean isReplaced() {
+        return isSuperseded() || (opening != null && opening.shown != null && opening.shown.hasSuccessor());
+    }
+
+    /** Whether a successor is admitted, so that no join needs this replica any more. */
+    public boolean isSuperseded() {
+        return context.roster().group().isSuperseded(context.self().id());
+    }
+
+    /** What it takes of the disk, also while it is being copied. Zero while that is closed. */
+    public long usedBytes() {
+        return opening == null || opening.isEnding || opening.disk == null ? 0 : opening.disk.usedBytes();
+    }
+
     /** From a failure of its disk that no rebuilding cures, until the disk has been opened and read again. */
     public boolean hasFailed() {
         return hasFailed;
@@ -156,7 +171,7 @@ public final class Replica {
                             discardClone("its node stopped");
                             return Async.done();
                         }
-                        if (!state.isEmpty() || failedClones >= MOST_FAILED_CLONES) {
+                        if (!state.isEmpty() || failedClones >= MOST_FAILED_CLONES || isSuperseded()) {
                             return run(guarded, state);
                         }
                         Clone clone = new Clone(context, guarded);

@@ -37,4 +37,14 @@ public interface Roster {
      * run that it has ever had.
      */
     Duration shutAfterDoubt();
+
+    /** Whether an operator has removed its node. It then votes no more, but still answers its neighbours. */
+    default boolean isRemoved() {
+        return false;
+    }
+
+    /** Whether an {@link #admit} has failed, so that the group may say more than has been kept. */
+    default boolean owesAdmission() {
+        return false;
+    }
 }

@@ -110,6 +110,10 @@ final class Run implements LocalReplica {
                 : vote.waitingFor();
     }
 
+    boolean hasSuccessor() {
+        return vote.hasSuccessor();
+    }
+
     private void heardNeighbour(Answer<PeerCalls.Pulled> answer) {
         vote.heard(answer.voice());
         if (vote.isVoting()) {

@@ -47,7 +47,7 @@ final class Vote {
         byte[] voted = Tagged.encode(new Note(terms.own(), true));
         boolean isProven =
                 core.disk().proof().filter(it -> Arrays.equals(it, voted)).isPresent();
-        if (!terms.own().equals(Term.NONE) && (isProven || !Safeguard.VOTE_NEEDS_PROOF.holds())) {
+        if (!terms.own().equals(Term.NONE) && !isOut() && (isProven || !Safeguard.VOTE_NEEDS_PROOF.holds())) {
             vote(terms.own());
             return Async.done();
         }
@@ -74,6 +74,10 @@ final class Vote {
             }
             boolean isNews =
                     announce.term().isAfter(core.state().terms().known().get(announce.seat()));
+            if (announce.term().rank()
+                    > core.state().terms().known().get(announce.seat()).rank()) {
+                core.context().quorums().groups().doubt(core.state().group());
+            }
             // The neighbour is about to take all that this replica has, and may then vote without it.
             return (isVoting() ? Async.done() : remains.takeBack())
                     .thenCompose(taken -> core.queue().submit(commit -> commit.learn(announce.seat(), announce.term())))
@@ -96,13 +100,17 @@ final class Vote {
         return core.isOpen() && joinedIn.equals(latestOfOwnSeat());
     }
 
-    private boolean hasSuccessor() {
+    boolean hasSuccessor() {
         return latestOfOwnSeat().rank() > core.self().id().rank()
                 || core.roster().group().isSuperseded(core.self().id());
     }
 
+    private boolean isOut() {
+        return hasSuccessor() || core.roster().isRemoved();
+    }
+
     void resignIfReplaced() {
-        if (isVoting() && hasSuccessor()) {
+        if (isVoting() && isOut()) {
             joinedIn = Term.NONE;
             core.disk().vouch(NOT_VOTING);
         }
@@ -125,6 +133,9 @@ final class Vote {
         if (hasSuccessor()) {
             return "another node has taken its place";
         }
+        if (core.roster().isRemoved()) {
+            return "its node has been removed";
+        }
         if (remains.isTaking()) {
             return "catching up: another replica of its site may have lost writes too, so it reads the folder that it set aside";
         }
@@ -143,7 +154,7 @@ final class Vote {
 
     /** Done once this attempt has ended, however. Others follow until the replica votes. */
     CompletableFuture<Void> joinIfNeeded() {
-        if (isVoting() || join != null || !core.isOpen() || hasSuccessor()) {
+        if (isVoting() || join != null || !core.isOpen() || isOut()) {
             return Async.done();
         }
         Join attempt = joins.get();

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Carries from the folders that a replica has set aside, shard by shard, and only then deletes them. Such a folder may have the last
@@ -38,6 +39,7 @@ final class Salvage {
     private final List<Folder> folders = new ArrayList<>();
 
     private boolean hasLooked;
+    private boolean isReplaced;
 
     private static final class Folder {
         final RemainsSnapshot rows;
@@ -62,6 +64,21 @@ final class Salvage {
 
     void start() {
         rounds.start();
+    }
+
+    /** The replica will never vote, and so never knows more than it does now. */
+    void replicaIsReplaced() {
+        isReplaced = true;
+    }
+
+    boolean isDone() {
+        return hasLooked && folders.isEmpty();
+    }
+
+    /** Those that have yet to be carried from. */
+    Stream<Shard> shards() {
+        return folders.stream()
+                .flatMap(folder -> folder.rows.shardsAmong(List.of()).stream().filter(it -> !folder.done.contains(it)));
     }
 
     /** The shards whose purge a mover has to order, even if the replica itself has purged them. */
@@ -94,7 +111,7 @@ final class Salvage {
     private CompletableFuture<Void> carryFrom(Folder from) {
         // The folder may have lost a shard's name and kept its rows. A replica that votes has its neighbours' records.
         // One whose disk is full cannot vote until the folder has made room, so the folder's own list then has to do.
-        boolean knowsAllShards = run.voice().voting();
+        boolean knowsAllShards = run.voice().voting() || isReplaced;
         List<Shard> known = from.rows.shardsAmong(run.allShards());
         return Async.forEach(
                         known.stream()
@@ -145,7 +162,7 @@ final class Salvage {
      * of a replica that votes is carried, as an old disk would bring it. A site's own catalog has waited out all that it has lost.
      */
     private CompletableFuture<Boolean> carryCatalog(Folder from, Shard shard) {
-        if (shard.group() != Group.CATALOG || !run.voice().voting()) {
+        if (shard.group() != Group.CATALOG || !(run.voice().voting() || isReplaced)) {
             return CompletableFuture.completedFuture(shard.group() != Group.CATALOG);
         }
         Handover handover = handover(from, shard, shard);

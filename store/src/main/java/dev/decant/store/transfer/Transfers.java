@@ -11,6 +11,7 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.port.NodePorts;
 import dev.decant.store.port.StoreLimits;
@@ -44,6 +45,7 @@ public final class Transfers implements ShardCopier {
     private final MarkReader marks;
     private final Deliveries deliveries;
     private final Map<ReplicaId, LocalReplica> runs = new TreeMap<>();
+    private final Map<ReplicaId, Leftover> leftovers = new TreeMap<>();
 
     public Transfers(NodePorts ports, StoreLimits limits, Quorums quorums) {
         this.ports = ports;
@@ -76,6 +78,7 @@ public final class Transfers implements ShardCopier {
         PieceReceiver receiver = new PieceReceiver(bench);
         Carrier carrier = new Carrier(bench, receiver);
         Salvage salvage = new Salvage(bench);
+        leftovers.put(run.self().id(), new Leftover(bench, carrier, salvage));
         ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
         desk.on(TransferCalls.SEND, sender::send);
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
@@ -128,6 +131,38 @@ public final class Transfers implements ShardCopier {
     public CompletableFuture<Void> copy(LocalReplica to, Holder from, List<Shard> shards, boolean isUrgent) {
         Optional<WorkPriority> pace = isUrgent ? Optional.empty() : Optional.of(WorkPriority.REPAIR);
         return Async.forEach(shards, COPIES_AT_ONCE, new ShardCopy(benchOf(to), from, pace, to::isOpen)::of);
+    }
+
+    /** What empties the replica's latest run, should it be replaced. */
+    public Optional<Leftover> leftoverOf(ReplicaId replica) {
+        return Optional.ofNullable(leftovers.get(replica));
+    }
+
+    /** For a replica that has left the node. */
+    public void forget(ReplicaId replica) {
+        runs.remove(replica);
+        leftovers.remove(replica);
+    }
+
+    /** Done once the neighbour lacks none of the shards that this replica serves. */
+    public CompletableFuture<Void> giveFills(LocalReplica from, Holder neighbour) {
+        Errands errands = new Errands(quorums.peers(), limits);
+        List<Shard> served = from.shards().stream()
+                .filter(it -> it.state() == ShardState.FILLED)
+                .map(ShardRecord::shard)
+                .toList();
+        return Async.map(served, shard -> marks.of(neighbour, shard))
+                .thenCompose(theirs -> Async.forEach(
+                        theirs.stream()
+                                .map(it -> it.body().shard())
+                                .filter(it -> it.state() == ShardState.UNFILLED)
+                                .toList(),
+                        COPIES_AT_ONCE,
+                        it -> errands.run(
+                                neighbour,
+                                TransferCalls.RESTORE,
+                                new TransferCalls.Restore(it.shard(), from.self()),
+                                from::isOpen)));
     }
 
     private Workbench benchOf(LocalReplica run) {

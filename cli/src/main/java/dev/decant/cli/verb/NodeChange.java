@@ -1,0 +1,121 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.FailureMessages;
+import dev.decant.cli.terminal.Units;
+import dev.decant.client.Call;
+import dev.decant.client.DecantException;
+import dev.decant.client.Machines;
+import dev.decant.client.StorageNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/**
+ * Adding, draining or removing some nodes, and watching that.
+ *
+ * @param verb follows "would"
+ */
+record NodeChange(
+        String verb,
+        List<String> names,
+        Optional<String> lastStage,
+        BiFunction<Machines, String, Call<Machines.Change>> call) {
+
+    void run(ChangeSession session, ProgressWatcher.IfAsked watch) {
+        Machines machines = session.client().machines();
+        List<Machines.Change> planned = names.stream()
+                .map(it -> call.apply(machines.dryRun(), it).execute())
+                .toList();
+        if (!session.proceedsTo(verb + " " + String.join(" and ", names) + ", and " + effectOf(planned))) {
+            return;
+        }
+        List<Machines.Change> changes = new ArrayList<>();
+        for (String name : names) {
+            try {
+                changes.add(call.apply(machines, name).execute());
+            } catch (DecantException.Refused refused) {
+                throw changes.isEmpty() ? refused : FailureMessages.afterChanges(refused);
+            }
+        }
+        if (watch.isAsked()) {
+            Progress progress = new Progress(changes);
+            watch.until(
+                    session.terminal(),
+                    session.client().nodes(),
+                    nodes -> pending(nodes).isEmpty(),
+                    progress::read);
+        }
+        session.show(
+                changes,
+                all -> watch.isAsked()
+                        ? "Done."
+                        : "The site's nodes will " + effectOf(all) + ". `decant node list` shows how far they are.");
+    }
+
+    private static String effectOf(List<Machines.Change> changes) {
+        int stranded = changes.stream().mapToInt(Machines.Change::stranded).sum();
+        return "copy %d replicas of about %s"
+                        .formatted(
+                                changes.stream()
+                                        .mapToInt(Machines.Change::replicas)
+                                        .sum(),
+                                Units.bytes(bytesOf(changes)))
+                + (stranded == 0 ? "" : "; %d more have nowhere to go until a node is added".formatted(stranded));
+    }
+
+    private static long bytesOf(List<Machines.Change> changes) {
+        return changes.stream().mapToLong(Machines.Change::bytes).sum();
+    }
+
+    /** The names of those that have not come to their last stage. A node that has been removed is not listed. */
+    private List<String> pending(List<StorageNode> nodes) {
+        return names.stream()
+                .filter(name -> !nodes.stream()
+                        .filter(it -> it.name().equals(name))
+                        .map(StorageNode::stage)
+                        .findFirst()
+                        .equals(lastStage))
+                .toList();
+    }
+
+    /** Goes by how much the nodes' disks have grown or shrunk, or by their replicas if they are down. */
+    private final class Progress {
+        final long bytes;
+        final long replicas;
+        final Map<String, StorageNode> first = new HashMap<>();
+
+        Progress(List<Machines.Change> changes) {
+            bytes = bytesOf(changes);
+            replicas = changes.stream()
+                    .mapToLong(it -> (long) it.replicas() + it.stranded())
+                    .sum();
+        }
+
+        ProgressWatcher.Reading read(List<StorageNode> all) {
+            List<String> pending = pending(all);
+            List<StorageNode> nodes =
+                    all.stream().filter(it -> names.contains(it.name())).toList();
+            double fraction = pending.isEmpty()
+                    ? 1
+                    : Math.min(1, nodes.stream().mapToDouble(this::partDoneBy).sum());
+            return new ProgressWatcher.Reading(
+                    pending.isEmpty() ? "done" : "copying",
+                    new ProgressWatcher.Amount((long) (fraction * bytes), fraction, null),
+                    nodes.stream()
+                            .filter(it -> pending.contains(it.name()))
+                            .map(it -> "%s is %s, with %d replicas".formatted(it.name(), it.state(), it.replicas()))
+                            .findFirst()
+                            .orElse(null));
+        }
+
+        double partDoneBy(StorageNode now) {
+            StorageNode then = first.computeIfAbsent(now.name(), name -> now);
+            return now.usedBytes() == null || then.usedBytes() == null
+                    ? Math.abs(now.replicas() - then.replicas()) / (double) Math.max(1, replicas)
+                    : Math.abs(now.usedBytes() - then.usedBytes()) / (double) Math.max(1, bytes);
+        }
+    }
+}

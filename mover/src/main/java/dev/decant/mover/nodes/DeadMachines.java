@@ -1,0 +1,120 @@
+package dev.decant.mover.nodes;
+
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.catalog.NodeRegister;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An operator's word for a whole site: that the silent machines which keep groups from voting are gone. It needs no server, since none
+ * is ready while the catalog is among those groups.
+ */
+public final class DeadMachines {
+    /**
+     * @param nodes the silent ones for which some group waits
+     * @param groups how many have no quorum because of them
+     * @param isOfCatalog the catalog is among those, and only once it votes can it tell of the others
+     */
+    public record Finding(SiteSurvey survey, List<NodeRef> nodes, int groups, boolean isOfCatalog) {}
+
+    private final StoreClient store;
+    private final Surveyor surveyor;
+
+    public DeadMachines(StoreClient store) {
+        this.store = store;
+        this.surveyor = new Surveyor(store);
+    }
+
+    public CompletableFuture<Finding> find() {
+        return surveyor.examineCatalog()
+                .thenApply(survey -> findingOf(survey, true))
+                .thenCompose(found -> found.nodes.isEmpty()
+                        ? surveyor.examine(store.access().site(), List.of())
+                                .thenApply(survey -> findingOf(survey, false))
+                        : CompletableFuture.completedFuture(found));
+    }
+
+    private static Finding findingOf(SiteSurvey survey, boolean isOfCatalog) {
+        Map<String, NodeRef> awaited = new TreeMap<>();
+        int groups = 0;
+        for (Group group : survey.groups()) {
+            List<Holder> silent = group.candidatesIn(survey.site()).stream()
+                    .filter(it -> survey.reportOf(it.node())
+                            .map(report -> report.isRemoved() || report.hasFailedDisk())
+                            .orElse(true))
+                    .filter(it -> !survey.hasVoter(group, it.seat()))
+                    .toList();
+            if (!silent.isEmpty() && survey.voters(group) < group.quorum()) {
+                silent.forEach(it -> awaited.put(it.node().name(), it.node()));
+                groups++;
+            }
+        }
+        return new Finding(survey, List.copyOf(awaited.values()), groups, isOfCatalog);
+    }
+
+    /** For a finding about the catalog. Its replicas go to seeds that answer, which are the result. */
+    public CompletableFuture<List<NodeRef>> replaceInCatalog(Finding found) {
+        SiteSurvey survey = found.survey;
+        for (NodeRef node : found.nodes) {
+            survey = survey.with(node, Standing.Stage.GIVEN_UP);
+        }
+        List<Holder> successors = new ReplicaPlanner(survey, Set.of())
+                .next().stream()
+                        .filter(Succession::isByWord)
+                        .map(it -> it.successor(store))
+                        .toList();
+        SiteSurvey after = survey;
+        if (survey.groups().stream()
+                .filter(it -> after.voters(it) < it.quorum())
+                .map(group -> group.merge(successors.stream()
+                        .filter(it -> it.id().group() == group.id())
+                        .toList()))
+                .anyMatch(group -> found.nodes.stream()
+                        .flatMap(it -> after.holdersOn(it, group))
+                        .anyMatch(Holder::admitted))) {
+            return CompletableFuture.failedFuture(
+                    new RequestRefused(
+                            RequestRefused.Kind.CONFLICT,
+                            "nowhere-to-go",
+                            "the catalog's replicas have nowhere to go: start an empty node of its ring for each dead one, and name them as spares"));
+        }
+        // All at once, as each needs a quorum of the seats to note it.
+        store.charters().learnHolders(successors);
+        return Async.map(successors, it -> Succession.record(store, it))
+                .thenApply(recorded ->
+                        successors.stream().map(Holder::node).distinct().toList());
+    }
+
+    /**
+     * Needs the catalog. The site's movers then admit successors for all that waits.
+     *
+     * @param spares those that have taken the catalog's replicas, and are added unless they are listed
+     */
+    public CompletableFuture<Void> giveUp(List<NodeRef> dead, List<NodeRef> spares) {
+        NodeRegister register = store.nodes();
+        return store.directory()
+                .nodes()
+                .thenCompose(listed -> register.standings()
+                        .thenCompose(standings -> Async.forEach(
+                                        spares.stream()
+                                                .filter(spare -> listed.stream()
+                                                        .noneMatch(
+                                                                it -> it.name().equals(spare.name())))
+                                                .toList(),
+                                        1,
+                                        it -> register.add(it, standings.of(it).ordered(Standing.Stage.ARRIVING)))
+                                .thenCompose(added -> Async.forEach(
+                                        dead,
+                                        dead.size(),
+                                        it -> register.set(it, standings.of(it).ordered(Standing.Stage.GIVEN_UP))))));
+    }
+}

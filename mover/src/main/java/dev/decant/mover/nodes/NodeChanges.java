@@ -1,0 +1,263 @@
+package dev.decant.mover.nodes;
+
+import dev.decant.protocol.RequestRefused;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.NodeRegister;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** What operators ask of nodes. Each order is checked against a look at the node's site, whose movers then carry it out. */
+public final class NodeChanges {
+    /**
+     * An order that has been found safe, and is not given yet.
+     *
+     * @param replicas how many change machines
+     * @param bytes about how many that copies
+     * @param stranded the replicas that have nowhere to go until a node is added
+     */
+    public record Change(NodeRef node, Standing standing, int replicas, long bytes, int stranded) {
+        private Change(NodeRef node, Standing standing, List<Succession> moves, int stranded) {
+            this(
+                    node,
+                    standing,
+                    moves.size(),
+                    moves.stream().mapToLong(Succession::bytes).sum(),
+                    stranded);
+        }
+    }
+
+    private final StoreClient store;
+    private final Surveyor surveyor;
+
+    public NodeChanges(StoreClient store) {
+        this.store = store;
+        this.surveyor = new Surveyor(store);
+    }
+
+    public CompletableFuture<Change> order(Change change) {
+        return store.nodes().add(change.node, change.standing).thenApply(written -> {
+            Succession.nudge(store, change.node);
+            return change;
+        });
+    }
+
+    /** A node that is listed already stays, and takes replicas again if it was being drained. Without a rack it has the one that it says. */
+    public CompletableFuture<Change> add(NodeRef wanted) {
+        return store.sites()
+                .thenAccept(sites -> {
+                    if (!sites.contains(wanted.site())) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.INVALID,
+                                "invalid-site",
+                                "there is no site " + wanted.site() + "; the sites are " + String.join(", ", sites));
+                    }
+                })
+                .thenCompose(known -> store.directory().nodes())
+                .thenCompose(all -> store.nodes()
+                        .standings()
+                        .thenCompose(standings -> listedAs(wanted, all, standings)
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> identify(wanted))))
+                .thenCompose(node ->
+                        surveyor.examine(node.site(), List.of(node)).thenApply(survey -> arrival(survey, node)));
+    }
+
+    private static Optional<NodeRef> listedAs(NodeRef wanted, List<NodeRef> all, NodeRegister.Standings standings) {
+        if (standings.of(wanted).stage().isRemoved()) {
+            throw wasRemoved(wanted);
+        }
+        for (NodeRef other : all) {
+            if (!other.name().equals(wanted.name())
+                    && other.address().equals(wanted.address())
+                    && !standings.of(other).stage().isRemoved()) {
+                throw conflict(
+                        "address-in-use", "node %s has the address %s: remove it first", other.name(), other.address());
+            }
+        }
+        Optional<NodeRef> listed =
+                all.stream().filter(it -> it.name().equals(wanted.name())).findFirst();
+        if (listed.filter(it -> !fits(it, wanted) || !it.address().equals(wanted.address()))
+                .isPresent()) {
+            throw conflict(
+                    "node-exists",
+                    "there is already %s, at %s",
+                    describe(listed.orElseThrow()),
+                    listed.orElseThrow().address());
+        }
+        return listed;
+    }
+
+    /** A node that does not answer may be added all the same. It is given nothing until it does. */
+    private CompletableFuture<NodeRef> identify(NodeRef wanted) {
+        return store.quorums()
+                .peers()
+                .call(wanted, NodeCalls.GREET, Call.NOTHING, store.limits().callTimeout())
+                .handle((greeting, silence) -> Optional.ofNullable(greeting))
+                .thenCompose(greeting -> greeting.map(it -> welcome(wanted, it))
+                        .orElseGet(() -> CompletableFuture.completedFuture(wanted)));
+    }
+
+    private CompletableFuture<NodeRef> welcome(NodeRef wanted, NodeCalls.Greeting greeting) {
+        NodeRef found = greeting.node();
+        long cluster = store.charters().known().orElseThrow().cluster();
+        if (greeting.charter().filter(it -> it.cluster() != cluster).isPresent()) {
+            throw conflict("wrong-node", "the node at %s belongs to another cluster", wanted.address());
+        }
+        NodeRef merged = new NodeRef(
+                found.name(),
+                found.site(),
+                found.ring(),
+                found.rack().isEmpty() ? wanted.rack() : found.rack(),
+                wanted.address());
+        if (!fits(merged, wanted)) {
+            throw conflict("wrong-node", "the address %s is that of %s", wanted.address(), describe(found));
+        }
+        return CompletableFuture.completedFuture(merged);
+    }
+
+    private static boolean fits(NodeRef node, NodeRef wanted) {
+        return node.name().equals(wanted.name())
+                && node.site().equals(wanted.site())
+                && node.ring().equals(wanted.ring())
+                && (wanted.rack().isEmpty() || wanted.rack().equals(node.rack()));
+    }
+
+    private static Change arrival(SiteSurvey survey, NodeRef node) {
+        Standing standing = survey.standings().of(node);
+        if (survey.nodes().contains(node) && standing.stage() == Standing.Stage.SETTLED) {
+            return new Change(node, standing, List.of(), 0);
+        }
+        SiteSurvey after = survey.with(
+                node, survey.reportOf(node).isPresent() ? Standing.Stage.ARRIVING : Standing.Stage.EXPECTED);
+        return new Change(node, after.standings().of(node), new ReplicaPlanner(after, Set.of()).shareOf(node), 0);
+    }
+
+    public CompletableFuture<Change> drain(String name) {
+        return surveyed(name, (survey, node) -> {
+            if (survey.stageOf(node).isRemoved()) {
+                throw wasRemoved(node);
+            }
+            if (survey.stageOf(node).isLeaving()) {
+                return departure(survey, node);
+            }
+            if (survey.groupsOn(node).stream().anyMatch(it -> it.seats() < Group.FULL_SEATS)) {
+                throw conflict(
+                        "too-few-replicas",
+                        "a group on node %s has fewer than three replicas in a site, and cannot move without failing requests",
+                        name);
+            }
+            Change change = departure(survey.with(node, Standing.Stage.DRAINING), node);
+            if (change.stranded > 0) {
+                throw conflict(
+                        "nowhere-to-go",
+                        "%d replicas of node %s have nowhere to go. Each needs a node of ring %s in %s that is up, has room, and has no replica of"
+                                + " the same group, nor one in its rack if there are three racks. Add a node first",
+                        change.stranded,
+                        name,
+                        node.ring(),
+                        node.site());
+            }
+            return change;
+        });
+    }
+
+    /** @param acceptsLoss the operator's word that no join need wait for the node, though it may have the last copy of a write */
+    public CompletableFuture<Change> remove(String name, boolean acceptsLoss) {
+        return surveyed(name, (survey, node) -> {
+            Standing.Stage stage = survey.stageOf(node);
+            List<Group> held = survey.groupsOn(node);
+            if (stage.isRemoved() && (!acceptsLoss || held.isEmpty())) {
+                return departure(survey, node);
+            }
+            if (!stage.isRemoved() && !survey.isDown(node) && !(stage == Standing.Stage.DRAINED && held.isEmpty())) {
+                throw conflict("node-is-up", "node %s is up: drain it, and remove it once it is drained", name);
+            }
+            long atRisk = held.stream()
+                    .filter(group -> survey.holdersOn(node, group)
+                            .anyMatch(it -> it.admitted() && !survey.othersVote(group, it.seat())))
+                    .count();
+            if (atRisk > 0 && !acceptsLoss) {
+                throw conflict(
+                        "last-copy",
+                        "node %s may have the last copy of acknowledged writes, since in %d of its groups the rest of %s cannot vouch for them."
+                                + " Bring it or its neighbours back, or accept the loss",
+                        name,
+                        atRisk,
+                        node.site());
+            }
+            return departure(survey.with(node, acceptsLoss ? Standing.Stage.GIVEN_UP : Standing.Stage.REMOVED), node);
+        });
+    }
+
+    private static Change departure(SiteSurvey after, NodeRef node) {
+        List<Succession> own = new ReplicaPlanner(after, Set.of())
+                .departures(node.ring()).stream()
+                        .filter(it -> it.from().node().name().equals(node.name()))
+                        .toList();
+        long held = after.groups().stream()
+                .flatMap(it -> it.latestIn(node.site()).stream())
+                .filter(it -> it.node().name().equals(node.name()))
+                .count();
+        long staying = after.nodes().stream()
+                .filter(it -> it.ring().equals(node.ring()) && after.stageOf(it).takesReplicas())
+                .count();
+        long homeless = after.groups().stream()
+                .filter(it -> it.seats() > staying
+                        && it.latestIn(node.site()).get(0).node().ring().equals(node.ring()))
+                .count();
+        // Another node that is leaving may be the one that is left without a place.
+        return new Change(node, after.standings().of(node), own, (int) Math.max(homeless, held - own.size()));
+    }
+
+    private CompletableFuture<Change> surveyed(String name, BiFunction<SiteSurvey, NodeRef, Change> decide) {
+        return store.sites()
+                .thenCompose(sites -> store.directory()
+                        .nodes()
+                        .thenApply(all -> all.stream()
+                                .filter(it -> it.name().equals(name) && sites.contains(it.site()))
+                                .findFirst()
+                                .orElseThrow(() -> new RequestRefused(
+                                        RequestRefused.Kind.NOT_FOUND, "node-not-found", "there is no node " + name))))
+                .thenCompose(node -> surveyor.examine(node.site(), List.of()).thenApply(survey -> {
+                    // Beyond a cut, or a lag, every node looks down.
+                    if (!node.site().equals(store.access().site())
+                            && !survey.groupsOn(node).isEmpty()
+                            && survey.reports().values().stream()
+                                    .noneMatch(it -> it.node().ring().equals(node.ring()))
+                            && (survey.reports().isEmpty()
+                                    || survey.groupsOn(node).stream().anyMatch(it -> it.seats() > 1))) {
+                        throw conflict(
+                                "site-silent",
+                                "no node of ring %s in %s answers this server: ask a server of that site",
+                                node.ring(),
+                                node.site());
+                    }
+                    return decide.apply(survey, node);
+                }));
+    }
+
+    private static String describe(NodeRef node) {
+        return "node %s of ring %s in %s%s"
+                .formatted(node.name(), node.ring(), node.site(), node.rack().isEmpty() ? "" : ", rack " + node.rack());
+    }
+
+    private static RequestRefused wasRemoved(NodeRef node) {
+        return conflict(
+                "node-removed",
+                "node %s has been removed for good: give its machine an empty disk and another name",
+                node.name());
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // the module uses the JDK alone
+    private static RequestRefused conflict(String code, String format, Object... values) {
+        return new RequestRefused(RequestRefused.Kind.CONFLICT, code, format.formatted(values));
+    }
+}

@@ -1,0 +1,197 @@
+package dev.decant.mover.nodes;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.NodeRegister;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One mover's care for its site's nodes. It names successors for the replicas that have to change machines, and notes when a node
+ * has arrived or left. The nodes do the copying. It keeps nothing that a later run needs, and nothing goes wrong if two run at once.
+ */
+public final class NodeKeeper {
+    private static final Duration BUSY_REST = Duration.ofMillis(400);
+    private static final Duration REST_PER_NODE = Duration.ofMillis(2);
+    private static final Duration LONGEST_REST = Duration.ofSeconds(20);
+    private static final Duration RESTART = Duration.ofSeconds(30);
+    private static final int LOOKS_BEFORE_REPLACING = 5;
+    private static final int WRITES_AT_ONCE = 32;
+
+    private final StoreClient store;
+    private final Limits limits;
+    private final BooleanSupplier isInCharge;
+    private final Consumer<Holder> tidyLeftover;
+    private final Surveyor surveyor;
+    private final Map<String, Long> emptiedAt = new HashMap<>();
+    private Silences silences = new Silences();
+    private NodeRegister.Standings seen = NodeRegister.Standings.NONE;
+    private long lookedAt;
+    private int nodes;
+    private boolean isBusy;
+
+    /** @param tidyLeftover is given each replaced replica that waits for a mover */
+    public NodeKeeper(StoreClient store, Limits limits, BooleanSupplier isInCharge, Consumer<Holder> tidyLeftover) {
+        this.store = store;
+        this.limits = limits;
+        this.isInCharge = isInCharge;
+        this.tidyLeftover = tidyLeftover;
+        this.surveyor = new Surveyor(store);
+        this.lookedAt = store.loop().nanos();
+    }
+
+    public PeriodicTask routine() {
+        return new PeriodicTask(
+                store.loop(),
+                store.events(),
+                () -> isBusy ? BUSY_REST.plus(REST_PER_NODE.multipliedBy(nodes)) : limits.heartbeat(),
+                this::round);
+    }
+
+    private CompletableFuture<Void> round() {
+        if (!isInCharge.getAsBoolean()) {
+            silences = new Silences();
+            seen = NodeRegister.Standings.NONE;
+            isBusy = false;
+            return Async.done();
+        }
+        return store.nodes()
+                .leftovers()
+                .thenAccept(all -> all.forEach(tidyLeftover))
+                .thenCompose(begun -> store.nodes().standings(store.metadata()::poll))
+                .thenCompose(standings ->
+                        isBusy || !standings.equals(seen) || sinceLastLook().compareTo(lookEvery()) >= 0
+                                ? surveyor.glance(store.access().site()).thenCompose(this::act)
+                                : Async.done());
+    }
+
+    private Duration sinceLastLook() {
+        return Duration.ofNanos(store.loop().nanos() - lookedAt);
+    }
+
+    private Duration lookEvery() {
+        return Collections.min(List.of(LONGEST_REST, limits.replaceAfter().dividedBy(LOOKS_BEFORE_REPLACING)));
+    }
+
+    private CompletableFuture<Void> act(SiteSurvey survey) {
+        Duration watched = Collections.min(List.of(sinceLastLook(), lookEvery().plus(NodeReports.PATIENCE)));
+        Set<String> dead = silences.note(survey, watched, limits.replaceAfter());
+        List<Succession> next = new ReplicaPlanner(survey, dead).next();
+        List<Holder> onTheirWay = survey.groups().stream()
+                .flatMap(it -> it.latestIn(survey.site()).stream())
+                .filter(it -> !it.admitted() && !survey.isDown(it.node()))
+                .toList();
+        lookedAt = store.loop().nanos();
+        seen = survey.standings();
+        nodes = survey.nodes().size();
+        isBusy = !next.isEmpty()
+                || !onTheirWay.isEmpty()
+                || survey.nodes().stream()
+                        .anyMatch(it -> survey.stageOf(it).isPassing()
+                                && (survey.stageOf(it).isLeaving()
+                                        || survey.stageOf(it) == Standing.Stage.EXPECTED
+                                        || !survey.isDown(it)));
+        Stream.concat(
+                        onTheirWay.stream()
+                                .filter(it -> survey.reportOf(it.node())
+                                        .flatMap(report -> report.of(it.id()))
+                                        .isEmpty())
+                                .map(Holder::node),
+                        survey.nodes().stream()
+                                .filter(it -> survey.reportOf(it)
+                                        .filter(report -> !report.replaced().isEmpty())
+                                        .isPresent()))
+                .distinct()
+                .forEach(this::tell);
+        ReplicaPlanner shares = new ReplicaPlanner(survey, dead);
+        return Async.forEach(
+                        survey.nodes(),
+                        WRITES_AT_ONCE,
+                        node -> conclude(survey, node, nextStage(survey, node, dead, shares, next)))
+                .thenCompose(concluded -> Async.forEach(next, WRITES_AT_ONCE, it -> Async.bestEffort(name(it))));
+    }
+
+    /** Whoever named a successor in the catalog may have died before its node had heard. */
+    private void tell(NodeRef node) {
+        Async.bestEffort(store.catalogHolders().exchange(node, false)).thenRun(() -> Succession.nudge(store, node));
+    }
+
+    private static Standing.Stage nextStage(
+            SiteSurvey survey, NodeRef node, Set<String> dead, ReplicaPlanner shares, List<Succession> next) {
+        Standing.Stage stage = survey.stageOf(node);
+        Optional<NodeCalls.Report> report = survey.reportOf(node);
+        return switch (stage) {
+            case EXPECTED ->
+                report.filter(it -> it.node().site().equals(node.site())).isPresent() ? Standing.Stage.ARRIVING : stage;
+            case ARRIVING ->
+                report.filter(NodeCalls.Report::isReady).isPresent()
+                                && next.stream().noneMatch(it -> it.to().equals(node))
+                                && shares.hasItsShare(node)
+                                && survey.groupsOn(node).stream()
+                                        .flatMap(it -> survey.holdersOn(node, it))
+                                        .allMatch(Holder::admitted)
+                        ? Standing.Stage.SETTLED
+                        : stage;
+            // Should it return, it takes a share again.
+            case SETTLED -> dead.contains(node.name()) ? Standing.Stage.ARRIVING : stage;
+            case DRAINING ->
+                report.map(it -> it.replicas().isEmpty() && it.replaced().isEmpty())
+                                        .orElse(true)
+                                && survey.groupsOn(node).isEmpty()
+                        ? Standing.Stage.DRAINED
+                        : stage;
+            case REMOVED, GIVEN_UP -> survey.groupsOn(node).isEmpty() ? Standing.Stage.GONE : stage;
+            case DRAINED, GONE -> stage;
+        };
+    }
+
+    private CompletableFuture<Void> conclude(SiteSurvey survey, NodeRef node, Standing.Stage stage) {
+        if (stage == survey.stageOf(node) || (stage == Standing.Stage.DRAINED && mayBeBackSoon(survey, node))) {
+            return Async.done();
+        }
+        return store.nodes()
+                .set(node, survey.standings().of(node).concluded(stage))
+                .thenRun(() -> store.events()
+                        .record(
+                                Event.NODE_STANDING_CHANGED,
+                                node.name(),
+                                stage.name().toLowerCase(Locale.ROOT)));
+    }
+
+    /** A silent node has no vote left, but may have folders. If it is only restarting, it should delete them first. */
+    private boolean mayBeBackSoon(SiteSurvey survey, NodeRef node) {
+        if (survey.reportOf(node).isPresent()) {
+            emptiedAt.remove(node.name());
+            return false;
+        }
+        long now = store.loop().nanos();
+        return now - emptiedAt.computeIfAbsent(node.name(), first -> now) < RESTART.toNanos();
+    }
+
+    /** Unless another has named one meanwhile. */
+    private CompletableFuture<Void> name(Succession succession) {
+        Holder from = succession.from();
+        return store.directory()
+                .readGroup(from.id().group())
+                .thenCompose(group -> group.latestIn(from.site()).contains(from)
+                        ? Succession.record(store, succession.successor(store))
+                        : Async.done());
+    }
+}

@@ -1,0 +1,71 @@
+package dev.decant.mover.nodes;
+
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** A node, with the replicas that it has or is getting. */
+final class PlannedNode {
+    /** A replica that is not lost anyway leaves this part of its new disk free. */
+    private static final int SPARE_PARTS = 10;
+
+    final NodeRef ref;
+    final Standing.Stage stage;
+    final boolean isDead;
+
+    /** Whether it can be given a replica now. */
+    final boolean takes;
+
+    int incoming;
+    private final long capacity;
+    private final Map<String, Long> weights = new HashMap<>();
+    private long weight;
+    private long free;
+
+    PlannedNode(SiteSurvey survey, NodeRef ref, boolean isDead) {
+        Optional<NodeCalls.Report> report = survey.reportOf(ref);
+        this.ref = ref;
+        this.stage = survey.stageOf(ref);
+        this.isDead = isDead;
+        this.takes = stage.takesReplicas()
+                && report.filter(it -> !it.hasFailedDisk() && !it.isStopping() && !it.isRemoved())
+                        .isPresent();
+        this.free = report.map(NodeCalls.Report::freeBytes).orElse(0L);
+        this.capacity =
+                Math.max(1, free + report.map(NodeCalls.Report::usedBytes).orElse(0L));
+    }
+
+    boolean isLeaving() {
+        return stage.isLeaving() || isDead;
+    }
+
+    void add(String placement, long more) {
+        weight += more;
+        weights.merge(placement, more, Long::sum);
+    }
+
+    void expect(long bytes) {
+        free -= bytes;
+        incoming++;
+    }
+
+    boolean hasRoom(long bytes, boolean isUrgent) {
+        return free - bytes >= capacity / SPARE_PARTS / (isUrgent ? 2 : 1);
+    }
+
+    boolean holds(String placement) {
+        return weights.getOrDefault(placement, 0L) > 0;
+    }
+
+    /** The part of its disk that the placement would take, with so much more. */
+    double fill(String placement, double more) {
+        return (weights.getOrDefault(placement, 0L) + more) / capacity;
+    }
+
+    double fill(double more) {
+        return (weight + more) / capacity;
+    }
+}

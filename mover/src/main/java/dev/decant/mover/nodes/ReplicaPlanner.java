@@ -1,0 +1,268 @@
+package dev.decant.mover.nodes;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which of a site's replicas change machines. Only those do that are on a node which is leaving, that share a rack without
+ * need, or that an arriving node takes as its share. So a ring at rest copies nothing, however its tables grow.
+ *
+ * <p>Each placement is spread by itself, in proportion to the sizes of the disks. A planner counts what it has proposed as done, so
+ * it answers one question.
+ */
+final class ReplicaPlanner {
+    private static final long LEAST_WEIGHT = 1 << 20;
+    private static final int WEIGHT_OF_EMPTY_PARTS = 16;
+    private static final int INCOMING_AT_ONCE = 4;
+    private static final int MOST_IN_A_ROUND = 128;
+
+    /** A move has to narrow a gap of this many times its size, so that disks which differ only a little are left alone. */
+    private static final double WORTHWHILE = 1.25;
+
+    private record Seat(PlannedGroup group, int number) {
+        PlannedNode node() {
+            return group.nodes.get(number);
+        }
+
+        Holder holder() {
+            return group.latest.get(number);
+        }
+    }
+
+    private final SiteSurvey survey;
+    private final Map<String, PlannedNode> nodes = new TreeMap<>();
+    private final List<Seat> seats = new ArrayList<>();
+    private final Map<String, Set<String>> racks = new HashMap<>();
+    private final List<Succession> proposed = new ArrayList<>();
+
+    /** @param dead the nodes that have been down for so long that they are replaced unasked */
+    ReplicaPlanner(SiteSurvey survey, Set<String> dead) {
+        this.survey = survey;
+        survey.nodes().forEach(it -> nodes.put(it.name(), new PlannedNode(survey, it, dead.contains(it.name()))));
+        nodes.values().stream()
+                .filter(it -> it.stage.takesReplicas() && !it.isDead)
+                .forEach(it -> racks.computeIfAbsent(it.ref.ring(), ring -> new HashSet<>())
+                        .add(it.ref.rack()));
+        List<PlannedGroup> groups =
+                survey.groups().stream().map(it -> new PlannedGroup(survey, it)).toList();
+        Map<String, Double> means = groups.stream()
+                .collect(Collectors.groupingBy(PlannedGroup::placement, Collectors.averagingLong(it -> it.bytes)));
+        for (PlannedGroup group : groups) {
+            group.weight = group.bytes
+                    + Math.max(
+                            LEAST_WEIGHT,
+                            means.getOrDefault(group.placement(), 0.0).longValue() / WEIGHT_OF_EMPTY_PARTS);
+            group.latest.forEach(it -> seat(group, it));
+        }
+    }
+
+    private void seat(PlannedGroup group, Holder holder) {
+        PlannedNode node =
+                nodes.computeIfAbsent(holder.node().name(), unlisted -> new PlannedNode(survey, holder.node(), false));
+        node.add(group.placement(), group.weight);
+        if (!holder.admitted()) {
+            node.expect(group.bytes - PlannedGroup.bytesOf(survey, holder));
+            // One that waits for a neighbour must not keep the node from taking others.
+            node.incoming -= survey.othersVote(group.group, holder.seat()) ? 0 : 1;
+        }
+        group.nodes.add(node);
+        seats.add(new Seat(group, holder.seat()));
+    }
+
+    /** Those that may begin now, the most urgent first. */
+    List<Succession> next() {
+        seats.stream().filter(this::needsWord).forEach(this::giveWord);
+        List<Seat> leaving = seats.stream()
+                .filter(it -> it.node().isLeaving() && survey.othersVote(it.group.group, it.number))
+                .toList();
+        leaving.stream()
+                .filter(it -> !survey.votes(it.holder()))
+                .limit(MOST_IN_A_ROUND)
+                .forEach(this::rebuild);
+        leaving.stream()
+                .filter(it -> it.node().stage.isLeaving() && it.group.canMove() && it.group.isAtRest())
+                .limit(MOST_IN_A_ROUND)
+                .forEach(seat -> placeFor(seat, false).ifPresent(to -> proposeUnlessBusy(seat, to)));
+        seats.stream()
+                .filter(it -> sharesRackWithoutNeed(it) && it.group.isAtRest())
+                .limit(MOST_IN_A_ROUND)
+                .forEach(seat -> placeFor(seat, false).ifPresent(to -> proposeUnlessBusy(seat, to)));
+        List<PlannedNode> arriving = new ArrayList<>(nodes.values());
+        arriving.removeIf(it -> it.stage != Standing.Stage.ARRIVING || !it.takes);
+        while (!arriving.isEmpty() && proposed.size() < MOST_IN_A_ROUND) {
+            PlannedNode emptiest = Collections.min(arriving, Comparator.comparingDouble(it -> it.fill(0)));
+            Optional<Seat> share = emptiest.incoming < INCOMING_AT_ONCE
+                    ? shareFor(emptiest, PlannedGroup::isAtRest)
+                    : Optional.empty();
+            share.ifPresentOrElse(seat -> propose(seat, emptiest, false), () -> arriving.remove(emptiest));
+        }
+        return proposed;
+    }
+
+    /** All that an arriving node has yet to take. */
+    List<Succession> shareOf(NodeRef node) {
+        PlannedNode to = requireNonNull(nodes.get(node.name()));
+        for (Optional<Seat> next = shareFor(to, any -> true); next.isPresent(); next = shareFor(to, any -> true)) {
+            propose(next.get(), to, false);
+        }
+        return proposed;
+    }
+
+    /** Unlike the other questions, this one proposes nothing. */
+    boolean hasItsShare(NodeRef node) {
+        return shareFor(requireNonNull(nodes.get(node.name())), any -> true).isEmpty();
+    }
+
+    /** Where all replicas of the leaving nodes of one ring would go. Those that have nowhere are left out. */
+    List<Succession> departures(String ring) {
+        for (Seat seat : seats) {
+            if (seat.node().isLeaving() && seat.group.ring().equals(ring)) {
+                placeFor(seat, seat.node().stage.isRemoved()).ifPresent(to -> propose(seat, to, false));
+            }
+        }
+        return proposed;
+    }
+
+    /** A successor cannot begin beside a neighbour that does not vote, and one without two neighbours needs its predecessor. */
+    private boolean needsWord(Seat seat) {
+        Group group = seat.group.group;
+        if (seat.group.isAtRest() || survey.hasVoter(group, seat.number)) {
+            return false;
+        }
+        boolean othersVote = survey.othersVote(group, seat.number);
+        return !(othersVote && seat.group.canMove())
+                && group.candidatesIn(survey.site()).stream()
+                        .filter(it -> it.seat() == seat.number)
+                        .map(it -> survey.stageOf(it.node()))
+                        .anyMatch(it -> it == Standing.Stage.GIVEN_UP || (it.isRemoved() && othersVote));
+    }
+
+    private void giveWord(Seat seat) {
+        if (seat.node().stage.isRemoved() || survey.isDown(seat.node().ref)) {
+            placeFor(seat, true).ifPresent(to -> propose(seat, to, true));
+        } else {
+            proposed.add(new Succession(seat.holder(), seat.holder().node(), 0, true));
+        }
+    }
+
+    /** Also for a successor that has died on its way. One that is alive is left to arrive first. */
+    private void rebuild(Seat seat) {
+        PlannedNode node = seat.node();
+        if (seat.group.canMove() && (node.stage.isRemoved() || survey.isDown(node.ref))) {
+            placeFor(seat, true).ifPresent(to -> proposeUnlessBusy(seat, to));
+        }
+    }
+
+    private boolean sharesRackWithoutNeed(Seat seat) {
+        return hasEnoughRacks(seat) && seat.group.canMove() && seat.group.rackMates(seat.number, seat.node()) > 0;
+    }
+
+    private boolean hasEnoughRacks(Seat seat) {
+        return racks.getOrDefault(seat.group.ring(), Set.of()).size() >= Group.FULL_SEATS;
+    }
+
+    /**
+     * The least full of the nodes in the best rack. Among those that are about as full, one that has had the group before comes first,
+     * so that a ring which shrinks node by node copies nothing twice.
+     *
+     * @param isUrgent the replica is missing, and a second one in some rack is better than none
+     */
+    private Optional<PlannedNode> placeFor(Seat seat, boolean isUrgent) {
+        PlannedGroup group = seat.group;
+        List<PlannedNode> open = nodes.values().stream()
+                .filter(it -> it.takes
+                        && it.ref.ring().equals(group.ring())
+                        && it.hasRoom(group.bytes, isUrgent)
+                        && group.isOpenTo(seat.number, it))
+                .toList();
+        int fewestMates = hasEnoughRacks(seat) && !isUrgent
+                ? 0
+                : open.stream()
+                        .mapToInt(it -> group.rackMates(seat.number, it))
+                        .min()
+                        .orElse(0);
+        List<PlannedNode> apart = open.stream()
+                .filter(it -> group.rackMates(seat.number, it) == fewestMates)
+                .toList();
+        double aboutLeast = apart.stream()
+                .mapToDouble(it -> it.fill(group.placement(), 1.5 * group.weight))
+                .min()
+                .orElse(0);
+        return apart.stream()
+                .filter(it -> it.fill(group.placement(), (double) group.weight) <= aboutLeast)
+                .min(Comparator.<PlannedNode>comparingLong(it -> firstRankOn(it, group.group))
+                        .thenComparingDouble(it -> it.fill((double) group.weight)));
+    }
+
+    private static long firstRankOn(PlannedNode node, Group group) {
+        return group.holders().stream()
+                .filter(it -> it.node().name().equals(node.ref.name()))
+                .mapToLong(it -> it.id().rank())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** The replica whose move to the node evens the disks out most, if any does. */
+    private Optional<Seat> shareFor(PlannedNode to, Predicate<PlannedGroup> isReady) {
+        return seats.stream()
+                .filter(it -> it.group.canMove()
+                        && isReady.test(it.group)
+                        && it.group.ring().equals(to.ref.ring()))
+                .filter(it -> !it.node().isLeaving()
+                        && it.group.rackMates(it.number, to) <= it.group.rackMates(it.number, it.node()))
+                .filter(it ->
+                        isWorthwhile(it, to) && to.hasRoom(it.group.bytes, false) && it.group.isOpenTo(it.number, to))
+                .max(Comparator.comparingDouble(it -> gain(it, to)));
+    }
+
+    private static boolean isWorthwhile(Seat seat, PlannedNode to) {
+        String placement = seat.group.placement();
+        double half = WORTHWHILE * seat.group.weight / 2;
+        return seat.node().fill(placement, -half) > to.fill(placement, half)
+                || (!to.holds(placement) && seat.node().fill(-half) > to.fill(half));
+    }
+
+    /** How much it takes off the sum of the squares of the disks' fills, each counted by its size. */
+    private static double gain(Seat seat, PlannedNode to) {
+        String placement = seat.group.placement();
+        double half = seat.group.weight / 2.0;
+        return half
+                * (seat.node().fill(placement, -half)
+                        - to.fill(placement, half)
+                        + seat.node().fill(-half)
+                        - to.fill(half));
+    }
+
+    /** It waits for the best node, and does not take the second best. */
+    private void proposeUnlessBusy(Seat seat, PlannedNode to) {
+        if (to.incoming < INCOMING_AT_ONCE) {
+            propose(seat, to, false);
+        }
+    }
+
+    private void propose(Seat seat, PlannedNode to, boolean isByWord) {
+        PlannedGroup group = seat.group;
+        proposed.add(new Succession(seat.holder(), to.ref, group.bytes, isByWord));
+        seat.node().add(group.placement(), -group.weight);
+        to.add(group.placement(), group.weight);
+        to.expect(group.bytes);
+        group.nodes.set(seat.number, to);
+        group.isChanging = true;
+    }
+}

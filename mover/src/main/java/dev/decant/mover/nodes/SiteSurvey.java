@@ -1,0 +1,86 @@
+package dev.decant.mover.nodes;
+
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.NodeRegister;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One site's nodes and groups, as of one look. It only guides the choice of successors, any of which is safe.
+ *
+ * @param reports of the nodes that have answered, by name
+ * @param groups those with replicas in the site, the catalog's too
+ */
+public record SiteSurvey(
+        String site,
+        List<NodeRef> nodes,
+        NodeRegister.Standings standings,
+        Map<String, NodeCalls.Report> reports,
+        List<Group> groups) {
+
+    public Standing.Stage stageOf(NodeRef node) {
+        return standings.of(node).stage();
+    }
+
+    public Optional<NodeCalls.Report> reportOf(NodeRef node) {
+        return Optional.ofNullable(reports.get(node.name()));
+    }
+
+    /** Silent, or with a disk that has failed. */
+    public boolean isDown(NodeRef node) {
+        return reportOf(node).map(NodeCalls.Report::hasFailedDisk).orElse(true);
+    }
+
+    public boolean votes(Holder holder) {
+        return !stageOf(holder.node()).isRemoved()
+                && reportOf(holder.node()).filter(it -> it.votesIn(holder.id())).isPresent();
+    }
+
+    public boolean hasVoter(Group group, int seat) {
+        return group.candidatesIn(site).stream().anyMatch(it -> it.seat() == seat && votes(it));
+    }
+
+    public long voters(Group group) {
+        return group.candidatesIn(site).stream()
+                .filter(this::votes)
+                .mapToInt(Holder::seat)
+                .distinct()
+                .count();
+    }
+
+    /** Whether the seat's neighbours between them have every write that was acknowledged. */
+    public boolean othersVote(Group group, int seat) {
+        return group.seats() > 1 && voters(group) - (hasVoter(group, seat) ? 1 : 0) == group.seats() - 1;
+    }
+
+    /** The groups in which the node may be voting, or is named to. */
+    public List<Group> groupsOn(NodeRef node) {
+        return groups.stream()
+                .filter(it -> holdersOn(node, it).findAny().isPresent())
+                .toList();
+    }
+
+    public Stream<Holder> holdersOn(NodeRef node, Group group) {
+        return group.holders().stream()
+                .filter(it -> it.node().name().equals(node.name()) && !group.isSuperseded(it.id()));
+    }
+
+    /** As it would be after an operator's order. The node need not be listed yet. */
+    SiteSurvey with(NodeRef node, Standing.Stage stage) {
+        Map<String, Standing> changed = new HashMap<>(standings.byNode());
+        changed.put(node.name(), standings.of(node).ordered(stage));
+        return new SiteSurvey(
+                site,
+                Stream.concat(nodes.stream(), Stream.of(node)).distinct().toList(),
+                new NodeRegister.Standings(changed),
+                reports,
+                groups);
+    }
+}

@@ -1,0 +1,118 @@
+package dev.decant.mover.nodes;
+
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.NodeRegister;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Looks at a site. That costs a call to each of its nodes, and reads only of the groups that are in doubt. */
+final class Surveyor {
+    private static final int READS_AT_ONCE = 64;
+
+    private final StoreClient store;
+    private final NodeReports reports;
+
+    Surveyor(StoreClient store) {
+        this.store = store;
+        this.reports = new NodeReports(store);
+    }
+
+    /** For one who looks again and again. */
+    CompletableFuture<SiteSurvey> glance(String site) {
+        return survey(site, store.metadata()::poll, reports::ask);
+    }
+
+    /** @param strangers are asked too, though they are not listed */
+    CompletableFuture<SiteSurvey> examine(String site, List<NodeRef> strangers) {
+        return survey(
+                site,
+                store.metadata()::read,
+                nodes -> reports.askPatiently(Stream.concat(nodes.stream(), strangers.stream())
+                        .distinct()
+                        .toList()));
+    }
+
+    private CompletableFuture<SiteSurvey> survey(
+            String site,
+            MetadataReads.Source source,
+            Function<List<NodeRef>, CompletableFuture<Map<String, NodeCalls.Report>>> ask) {
+        // The standings come second, as a node is listed only once it has one.
+        return store.directory()
+                .nodes(source)
+                .thenApply(
+                        all -> all.stream().filter(it -> it.site().equals(site)).toList())
+                .thenCompose(nodes -> store.nodes()
+                        .standings()
+                        .thenCompose(standings -> groupsIn(site, source)
+                                .thenCompose(groups -> ask.apply(nodes.stream()
+                                                .filter(it -> standings.of(it).stage() != Standing.Stage.GONE)
+                                                .toList())
+                                        .thenCompose(heard -> reports.readDoubtful(groups, site::equals, heard)
+                                                .thenApply(read -> new SiteSurvey(
+                                                        site,
+                                                        nodes,
+                                                        standings,
+                                                        heard,
+                                                        groups.stream()
+                                                                .map(store.directory()::remember)
+                                                                .toList()))))));
+    }
+
+    private CompletableFuture<List<Group>> groupsIn(String site, MetadataReads.Source source) {
+        Map<Long, Group> all = new TreeMap<>();
+        return store.directory()
+                .groupIds(source)
+                .thenCompose(ids -> Async.forEach(
+                        ids, READS_AT_ONCE, id -> store.directory().group(id).thenAccept(it -> all.put(id, it))))
+                .thenCompose(read -> store.charters().get())
+                .thenApply(charter -> Stream.concat(charter.catalogs().stream(), all.values().stream())
+                        .filter(it -> it.holders().stream()
+                                .anyMatch(holder -> holder.site().equals(site)))
+                        .toList());
+    }
+
+    /** Needs no catalog. It shows only the catalog's own groups, their nodes, and the seeds. */
+    CompletableFuture<SiteSurvey> examineCatalog() {
+        String site = store.access().site();
+        Map<String, NodeRef> nodes = new TreeMap<>();
+        return store.charters()
+                .get()
+                .thenCompose(charter -> Async.map(
+                        store.access().seeds(),
+                        seed -> Async.bestEffort(store.quorums()
+                                .peers()
+                                .greet(seed, store.limits().callTimeout())
+                                .thenAccept(greeting -> {
+                                    store.charters().adopt(greeting.charter().orElseThrow());
+                                    nodes.put(greeting.node().name(), greeting.node());
+                                }))))
+                .thenCompose(greeted -> Async.map(
+                        catalogsIn(site),
+                        it -> Async.bestEffort(store.catalogHolders().readFromSeats(it.id()))))
+                .thenCompose(read -> {
+                    catalogsIn(site)
+                            .forEach(group -> group.candidatesIn(site)
+                                    .forEach(it -> nodes.put(it.node().name(), it.node())));
+                    nodes.values().removeIf(it -> !it.site().equals(site));
+                    return reports.askPatiently(List.copyOf(nodes.values()));
+                })
+                .thenApply(heard -> new SiteSurvey(
+                        site, List.copyOf(nodes.values()), NodeRegister.Standings.NONE, heard, catalogsIn(site)));
+    }
+
+    private List<Group> catalogsIn(String site) {
+        return store.charters().known().orElseThrow().catalogs().stream()
+                .filter(it -> it.sites().contains(site))
+                .toList();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.decant.store.catalog;
+
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
+import dev.decant.store.format.Tagged;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** The nodes that have been added to the cluster or are leaving it, and the folders that replaced replicas have left on them. */
+public record NodeRegister(StoreClient store) {
+    private static final MetadataPartition STANDINGS = MetadataPartition.everywhere("standings");
+    private static final MetadataPartition LEFTOVERS =
+            MetadataPartition.ofSite("leftovers").keptFor(Duration.ofSeconds(30));
+    private static final int PAGE_LINES = 1000;
+
+    public record Standings(Map<String, Standing> byNode) {
+        public static final Standings NONE = new Standings(Map.of());
+
+        public Standing of(NodeRef node) {
+            return byNode.getOrDefault(node.name(), Standing.FOUNDING);
+        }
+    }
+
+    public CompletableFuture<Standings> standings() {
+        return standings(store.metadata()::read);
+    }
+
+    public CompletableFuture<Standings> standings(MetadataReads.Source source) {
+        return MetadataReads.all(source, STANDINGS, PAGE_LINES)
+                .thenApply(lines -> new Standings(
+                        lines.stream().collect(Collectors.toMap(MetadataRow::key, NodeRegister::standingIn))));
+    }
+
+    public CompletableFuture<Standing> standingOf(NodeRef node) {
+        return MetadataReads.line((from, limit) -> store.metadata().read(STANDINGS, from, limit), node.name())
+                .thenApply(line -> line.map(NodeRegister::standingIn).orElse(Standing.FOUNDING));
+    }
+
+    /** Those of every site that may be given replicas, in the order of their names. */
+    public CompletableFuture<List<NodeRef>> open() {
+        return store.directory()
+                .nodes()
+                .thenCompose(nodes -> standings()
+                        .thenApply(standings -> nodes.stream()
+                                .filter(it -> standings.of(it).stage().takesReplicas())
+                                .toList()));
+    }
+
+    /** The standing comes first, or the node would pass for one that has been there from the start. */
+    public CompletableFuture<Void> add(NodeRef node, Standing standing) {
+        return set(node, standing).thenCompose(written -> store.directory().list(List.of(node)));
+    }
+
+    public CompletableFuture<Void> set(NodeRef node, Standing standing) {
+        return store.metadata()
+                .write(STANDINGS, List.of(new MetadataRow(node.name(), standing.stamp(), Tagged.encode(standing))));
+    }
+
+    /** Asks this site's movers, for a while, to look at a replaced replica: only they know where the rows of a purged copy go. */
+    public CompletableFuture<Void> noteLeftover(Holder replaced) {
+        return store.metadata()
+                .write(
+                        LEFTOVERS,
+                        List.of(new MetadataRow(replaced.id().toString(), store.micros(), Tagged.encode(replaced))));
+    }
+
+    public CompletableFuture<List<Holder>> leftovers() {
+        return MetadataReads.all(store.metadata()::poll, LEFTOVERS, PAGE_LINES)
+                .thenApply(lines -> lines.stream()
+                        .map(it -> Tagged.decode(Holder.class, it.value()))
+                        .toList());
+    }
+
+    private static Standing standingIn(MetadataRow line) {
+        return Tagged.decode(Standing.class, line.value());
+    }
+}
