@@ -13,19 +13,23 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.call.ReplicaCalls.Found;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -37,20 +41,57 @@ import java.util.stream.IntStream;
  */
 public final class QuorumRows {
     private static final int CALLS_AT_ONCE = 8;
+    private static final int SHARED_ITEMS = 256;
 
     private final Quorums quorums;
     private final StoreLimits limits;
     private final LargeReads largeReads;
+    private final SharedTrips<Key, Optional<Row>> reads;
+    private final SharedTrips<Key, LatestVersion> versionReads;
+    private final SharedTrips<Row, Void> writes;
 
     public QuorumRows(ProtocolLoop loop, Quorums quorums, StoreLimits limits) {
         this.largeReads = new LargeReads(loop, limits);
         this.quorums = quorums;
         this.limits = limits;
+        this.reads = new SharedTrips<>(loop, Math.min(limits.keysAtOnce(), SHARED_ITEMS), this::readEach);
+        this.versionReads = new SharedTrips<>(loop, Math.min(limits.keysAtOnce(), SHARED_ITEMS), this::latestOfEach);
+        this.writes = new SharedTrips<>(loop, SHARED_ITEMS, this::writeEach);
     }
 
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
-        Shard shard = Shard.of(storage, key.hash());
-        return ask(shard, key, limits.largeRowBytes())
+        return reads.join(Shard.of(storage, key.hash()), key);
+    }
+
+    /** Each key is reconciled by itself, so that none waits for another's write-back. */
+    private Function<Key, CompletableFuture<Optional<Row>>> readEach(Shard shard, List<Key> asked) {
+        List<Key> keys = inOrder(asked);
+        if (keys.size() == 1) {
+            CompletableFuture<Optional<Row>> read = readAlone(shard, keys.get(0));
+            return key -> read;
+        }
+        CompletableFuture<FoundByKey> found =
+                ask(shard, keys, limits.largeRowBytes()).thenApply(FoundByKey::new);
+        Map<Key, CompletableFuture<Optional<Row>>> byKey = new HashMap<>();
+        return wanted -> byKey.computeIfAbsent(
+                wanted,
+                key -> found.thenCompose(all -> all.reaches(key)
+                        ? reconcile(shard, all.about(key)).thenApply(QuorumRows::onlyRow)
+                        : readAlone(shard, key)));
+    }
+
+    private static List<Key> inOrder(List<Key> keys) {
+        return keys.size() == 1 ? keys : List.copyOf(new TreeSet<>(keys));
+    }
+
+    private static Optional<Row> onlyRow(Found found) {
+        return found.rows().isEmpty()
+                ? Optional.empty()
+                : Optional.of(found.rows().get(0));
+    }
+
+    private CompletableFuture<Optional<Row>> readAlone(Shard shard, Key key) {
+        return ask(shard, List.of(key), limits.largeRowBytes())
                 .thenCompose(quorum -> {
                     int bytes = 0;
                     for (Answer<Found> answer : quorum) {
@@ -59,20 +100,17 @@ public final class QuorumRows {
                     return bytes == 0
                             ? reconcile(shard, quorum)
                             : largeReads.inTurn(
-                                    storage.id(),
+                                    shard.storage(),
                                     bytes,
-                                    () -> ask(shard, key, 0).thenCompose(whole -> reconcile(shard, whole)));
+                                    () -> ask(shard, List.of(key), 0).thenCompose(whole -> reconcile(shard, whole)));
                 })
-                .thenApply(found -> found.rows().isEmpty()
-                        ? Optional.empty()
-                        : Optional.of(found.rows().get(0)));
+                .thenApply(QuorumRows::onlyRow);
     }
 
-    private CompletableFuture<List<Answer<Found>>> ask(Shard shard, Key key, int mostRowBytes) {
-        List<Key> keys = List.of(key);
+    private CompletableFuture<List<Answer<Found>>> ask(Shard shard, List<Key> keys, int mostRowBytes) {
         return quorums.askFew(
                 shard.group(),
-                key.hash(),
+                keys.get(0).hash(),
                 ReplicaCalls.READ,
                 new ReplicaCalls.Read(shard, keys, false, mostRowBytes),
                 new ReplicaCalls.Read(shard, keys, true));
@@ -80,19 +118,30 @@ public final class QuorumRows {
 
     /** Loads no document, and writes nothing back: what it finds is shown to nobody. */
     public CompletableFuture<LatestVersion> latest(Storage storage, Key key) {
-        ReplicaCalls.Read read = new ReplicaCalls.Read(Shard.of(storage, key.hash()), List.of(key), true);
-        return quorums.askFew(read.shard().group(), key.hash(), ReplicaCalls.READ, read, read)
-                .thenApply(quorum -> {
-                    long micros = 0;
-                    List<Long> clocks = new ArrayList<>(quorum.size());
-                    for (Answer<Found> answer : quorum) {
-                        clocks.add(answer.voice().clockMicros());
-                        for (RowHead head : answer.body().heads()) {
-                            micros = Math.max(micros, head.greatestMicros());
-                        }
-                    }
-                    return new LatestVersion(micros, clocks);
-                });
+        return versionReads.join(Shard.of(storage, key.hash()), key);
+    }
+
+    private Function<Key, CompletableFuture<LatestVersion>> latestOfEach(Shard shard, List<Key> keys) {
+        ReplicaCalls.Read read = new ReplicaCalls.Read(shard, inOrder(keys), true);
+        CompletableFuture<FoundByKey> found = quorums.askFew(
+                        shard.group(), keys.get(0).hash(), ReplicaCalls.READ, read, read)
+                .thenApply(FoundByKey::new);
+        return key -> found.thenCompose(all -> all.reaches(key)
+                ? CompletableFuture.completedFuture(all.latest(key))
+                : latestOfEach(shard, List.of(key)).apply(key));
+    }
+
+    private Function<Row, CompletableFuture<Void>> writeEach(Shard shard, List<Row> rows) {
+        String site = quorums.peers().site();
+        CompletableFuture<Void> written =
+                rows.size() == 1 ? send(site, shard, rows, true) : write(site, shard, oneForEachKey(rows), true);
+        return row -> written;
+    }
+
+    private static List<Row> oneForEachKey(List<Row> rows) {
+        Map<Key, Row> merged = new TreeMap<>();
+        rows.forEach(row -> merged.merge(row.key(), row, Row::merge));
+        return List.copyOf(merged.values());
     }
 
     /**
@@ -103,7 +152,10 @@ public final class QuorumRows {
     public CompletableFuture<Void> write(Storage storage, List<Row> rows, boolean original) {
         String site = quorums.peers().site();
         if (rows.size() == 1) {
-            return send(site, Shard.of(storage, rows.get(0).key().hash()), rows, original);
+            Shard shard = Shard.of(storage, rows.get(0).key().hash());
+            boolean shares =
+                    original && rows.get(0).bytes() < limits.largeRowBytes() && !Group.isCatalog(shard.group());
+            return shares ? writes.join(shard, rows.get(0)) : send(site, shard, rows, original);
         }
         Map<Shard, List<Row>> byShard = rows.stream()
                 .collect(Collectors.groupingBy(
