@@ -35,6 +35,7 @@ final class Subscription {
     }
 
     private static final int LEAST_PAGES = 3;
+    private static final int PROBES_WAITED_OUT = 10;
     /** Batches that may wait, without their rows, for a comparison to end. */
     private static final int MOST_UNADOPTED = 1 << 14;
 
@@ -276,9 +277,22 @@ final class Subscription {
                                 PeerCalls.PING,
                                 Call.NOTHING,
                                 core.limits().probeEvery())
-                        .thenRun(() -> beginAnew(source));
+                        .thenRun(this::probeWasQuick);
             }
             core.within(Duration.ofNanos(left <= 0 ? usual : Math.min(left, usual)), this::watch);
+        }
+
+        /**
+         * Pages that are only slow look like a lag that has ended. To begin anew would have an overloaded sender read them all
+         * again, and more credit would only lengthen its queue. So a few seconds are waited out.
+         */
+        void probeWasQuick() {
+            long slack = core.limits().probeEvery().toNanos();
+            if (roundTripNanos > PROBES_WAITED_OUT * slack) {
+                beginAnew(source);
+            } else if (!isOver()) {
+                roundTripNanos = Math.min(roundTripNanos, 2 * slack);
+            }
         }
 
         void beginAnew(Holder with) {
