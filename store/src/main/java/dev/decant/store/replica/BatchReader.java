@@ -17,13 +17,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Reads one page of a replica's logs beyond a follower's vector. It blocks. */
+/** Reads one page of a replica's logs beyond a follower's vector. From a disk, it blocks. */
 final class BatchReader {
     private record Source(Shard shard, Origin origin) {}
 
     private record Gathered(Map<Key, Row> rows, Map<Key, List<RowHead>> heads) {}
 
-    private final Snapshot snapshot;
+    private final LogView snapshot;
     private final LogVector since;
     private final Optional<Origin> withRows;
     private final Map<Source, Gathered> gathered = new LinkedHashMap<>();
@@ -33,7 +33,7 @@ final class BatchReader {
     private boolean isCut;
 
     /** @param withRows the origin of the entries that go with their rows */
-    BatchReader(Snapshot snapshot, LogVector since, Optional<Origin> withRows, int pageBytes) {
+    BatchReader(LogView snapshot, LogVector since, Optional<Origin> withRows, int pageBytes) {
         this.snapshot = snapshot;
         this.since = since;
         this.withRows = withRows;

@@ -40,7 +40,8 @@ final class Commit {
     /** Each changed row as the disk has it. */
     private final Map<PendingRows.Slot, Optional<StoredRow>> before = new LinkedHashMap<>();
 
-    private final Map<Source, Map<Key, RowHead>> entries = new LinkedHashMap<>();
+    private final Map<Source, Map<Key, Row>> entries = new LinkedHashMap<>();
+    private final List<LogTail.Appended> appended = new ArrayList<>();
     private final List<Shard> seals = new ArrayList<>();
     private final Map<Shard, ShardRecord> records = new LinkedHashMap<>();
     private final Map<Shard, Long> lastLogged = new LinkedHashMap<>();
@@ -83,7 +84,7 @@ final class Commit {
                 || (old.logged() != Logged.NOW && Safeguard.LOG_WHAT_MEETS_UNLOGGED.holds())) {
             store(slot, merged, Logged.NOW);
             entries.computeIfAbsent(new Source(shard, origin), it -> new LinkedHashMap<>())
-                    .put(row.key(), merged.head());
+                    .put(row.key(), merged);
         }
     }
 
@@ -221,7 +222,12 @@ final class Commit {
     }
 
     boolean hasLogged(Origin origin) {
-        return entries.keySet().stream().anyMatch(it -> it.origin == origin);
+        for (Source source : entries.keySet()) {
+            if (source.origin == origin) {
+                return true;
+            }
+        }
+        return false;
     }
 
     List<Key> loggedKeys() {
@@ -232,13 +238,13 @@ final class Commit {
     DiskBatch finish(long micros) {
         before.forEach((slot, old) -> putRow(slot.place, old.orElse(null), slot.stored));
         entries.forEach((source, byKey) -> {
-            List<RowHead> heads = List.copyOf(byKey.values());
-            for (int from = 0; from < heads.size(); from += LogChunk.MOST_ENTRIES) {
-                List<RowHead> part = heads.subList(from, Math.min(heads.size(), from + LogChunk.MOST_ENTRIES));
-                lastLogged.put(source.shard, append(new LogChunk(source.shard, source.origin, micros, part)));
+            List<Row> rows = List.copyOf(byKey.values());
+            for (int from = 0; from < rows.size(); from += LogChunk.MOST_ENTRIES) {
+                List<Row> part = rows.subList(from, Math.min(rows.size(), from + LogChunk.MOST_ENTRIES));
+                lastLogged.put(source.shard, append(source, micros, part));
             }
         });
-        seals.forEach(shard -> append(new LogChunk(shard, Origin.REPEATED, micros, List.of())));
+        seals.forEach(shard -> append(new Source(shard, Origin.REPEATED), micros, List.of()));
         lastLogged.forEach((shard, last) ->
                 batch.put(Column.STATE, Layout.lastLoggedKey(shard, terms.log()), Layout.number(last)));
         records.forEach((shard, record) -> batch.put(Column.STATE, Layout.recordKey(shard), Tagged.encode(record)));
@@ -271,18 +277,23 @@ final class Commit {
         }
     }
 
-    private long append(LogChunk chunk) {
+    private long append(Source source, long micros, List<Row> rows) {
+        List<RowHead> heads = new ArrayList<>(rows.size());
+        rows.forEach(it -> heads.add(it.head()));
+        LogChunk chunk = new LogChunk(source.shard, source.origin, micros, heads);
         long log = terms.log();
         Layout.LogState old = log(log);
         long last = old.position() + chunk.size();
         batch.put(Column.LOG, Layout.chunkKey(log, last), Tagged.encode(chunk));
         batch.put(Column.LOG, Layout.indexKey(chunk.shard(), log, last), new byte[0]);
         logs.put(log, new Layout.LogState(last, old.bytes() + weight(chunk)));
+        appended.add(new LogTail.Appended(last, chunk, rows));
         return last;
     }
 
     /** Shows what is now synced. */
-    void publish() {
+    void publish(LogTail tail) {
+        appended.forEach(it -> tail.add(terms.log(), it));
         state.put(terms);
         backstop.ifPresent(state::put);
         logs.forEach(state::put);

@@ -54,7 +54,8 @@ final class Intake {
 
     private CompletableFuture<Void> sift(List<Entry> slice, Sifted into) {
         List<Entry> open = slice.stream()
-                .filter(it -> !core.state().shard(it.shard).state().isSealed())
+                .filter(it -> !core.queue().tail().covers(it.shard, it.head)
+                        && !core.state().shard(it.shard).state().isSealed())
                 .toList();
         return core.reader()
                 .values(open.stream()

@@ -14,6 +14,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Voice;
+import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.PendingRows.Place;
 import java.time.Duration;
 import java.util.List;
@@ -88,7 +89,12 @@ final class Run implements LocalReplica {
     private void watchRoster() {
         core.within(core.limits().streamSilence(), this::watchRoster);
         vote.resignIfReplaced();
+        tail().age();
         subscriptions.review();
+    }
+
+    LogTail tail() {
+        return core.queue().tail();
     }
 
     private void tellNeighbours() {

@@ -19,7 +19,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A disk's snapshot that was taken between two syncs, with the state as it was then. */
-final class Snapshot implements ReplicaSnapshot {
+final class Snapshot implements ReplicaSnapshot, LogView {
 
     private final DiskSnapshot snapshot;
     private final RowView rows;
@@ -45,16 +45,18 @@ final class Snapshot implements ReplicaSnapshot {
         return rows;
     }
 
-    LogVector trimmed() {
+    @Override
+    public LogVector trimmed() {
         return trimmed;
     }
 
-    List<Long> heldLogs() {
+    @Override
+    public List<Long> heldLogs() {
         return heldLogs;
     }
 
-    /** The shards that had entries beyond the vector which the log has dropped. */
-    List<ShardRecord> trimmedBeyond(LogVector since) {
+    @Override
+    public List<ShardRecord> trimmedBeyond(LogVector since) {
         return since.covers(trimmed)
                 ? List.of()
                 : records.values().stream()
@@ -63,8 +65,8 @@ final class Snapshot implements ReplicaSnapshot {
                         .toList();
     }
 
-    /** Shows each chunk that ends beyond the position, with the position of its last entry. */
-    void chunks(long log, long beyond, BiPredicate<Long, LogChunk> visitor) {
+    @Override
+    public void chunks(long log, long beyond, BiPredicate<Long, LogChunk> visitor) {
         snapshot.scan(
                 Disk.Column.LOG,
                 Layout.chunkKey(log, Math.max(beyond, trimmed.at(log)) + 1),

@@ -31,10 +31,14 @@ final class StreamSender {
     private final Supplier<PeerCalls.Standing> standing;
     private final Map<Long, Cursor> cursors = new LinkedHashMap<>(16, 0.75f, true);
 
+    /** Until then another site's next rows are likely to go to the neighbours, and other entries can go with them. */
+    private long ridesUntil;
+
     StreamSender(Core core, Supplier<PeerCalls.Standing> standing) {
 
         this.core = core;
         this.standing = standing;
+        this.ridesUntil = core.nanos();
     }
 
     void serve(Handlers handlers) {
@@ -58,7 +62,11 @@ final class StreamSender {
             cursor.isWanted |=
                     core.isFar(cursor.site) ? hasOriginals || core.nanos() - cursor.eagerUntil < 0 : isAwaited;
         }
-        wake(commit.hasLogged(Origin.AFAR));
+        boolean hasAfar = commit.hasLogged(Origin.AFAR);
+        if (hasAfar) {
+            ridesUntil = core.nanos() + core.limits().farBatchEvery().toNanos() * 5 / 4;
+        }
+        wake(hasAfar);
     }
 
     /**
@@ -77,10 +85,7 @@ final class StreamSender {
     }
 
     void wake(boolean hurryNeighbours) {
-        List<Cursor> withCredit = cursors.values().stream()
-                .filter(it -> !it.credits.isEmpty() || hurryNeighbours)
-                .toList();
-        for (Cursor cursor : withCredit) {
+        for (Cursor cursor : List.copyOf(cursors.values())) {
             cursor.isDue |= hurryNeighbours && !core.isFar(cursor.site);
             cursor.advance();
         }
@@ -104,6 +109,10 @@ final class StreamSender {
         Optional<Origin> withRows =
                 bare ? Optional.empty() : Optional.of(core.isFar(site) ? Origin.ORIGINAL : Origin.AFAR);
         int pageBytes = core.limits().pageBytes();
+        Optional<LogView> recent = core.queue().tail().viewFor(since, withRows);
+        if (recent.isPresent()) {
+            return CompletableFuture.completedFuture(new BatchReader(recent.get(), since, withRows, pageBytes).read());
+        }
         return core.read(snapshot -> new BatchReader(snapshot, since, withRows, pageBytes).read());
     }
 
@@ -154,7 +163,7 @@ final class StreamSender {
                 isGathering = true;
                 core.after(latest.gather(), () -> {
                     isGathering = false;
-                    isDue |= !isReading && hasNews();
+                    isDue |= !isReading && hasNews() && !awaitsRide();
                     advance();
                 });
             }
@@ -167,6 +176,11 @@ final class StreamSender {
                     advance();
                 });
             }
+        }
+
+        boolean awaitsRide() {
+            long now = core.nanos();
+            return !core.isFar(site) && !isWanted && now - eagerUntil >= 0 && now - ridesUntil < 0;
         }
 
         boolean hasNews() {

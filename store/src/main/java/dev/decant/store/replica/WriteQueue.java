@@ -64,6 +64,7 @@ final class WriteQueue {
     private final GuardedDisk disk;
     private final ReplicaState state;
     private final PendingRows pending;
+    private final LogTail tail;
     private final Map<Kind, Lane> lanes = new EnumMap<>(Kind.class);
     private final Map<Long, CompletableFuture<?>> unfinished = new LinkedHashMap<>();
     private final Queue<Supplier<CompletableFuture<?>>> betweenSyncs = new ArrayDeque<>();
@@ -81,6 +82,11 @@ final class WriteQueue {
         this.disk = disk;
         this.state = state;
         this.pending = pending;
+        this.tail = new LogTail(state, context.limits());
+    }
+
+    LogTail tail() {
+        return tail;
     }
 
     void afterEachSync(Consumer<Commit> listener) {
@@ -228,7 +234,7 @@ final class WriteQueue {
         DiskBatch batch = commit.finish(context.ports().loop().wallMicros());
         boolean isEmpty = batch.changes().isEmpty();
         return (isEmpty ? Async.done() : disk.write(batch)).thenRun(() -> {
-            commit.publish();
+            commit.publish(tail);
             taken.forEach(it -> end(it, it.refusal));
             if (!isEmpty) {
                 listeners.forEach(it -> it.accept(commit));

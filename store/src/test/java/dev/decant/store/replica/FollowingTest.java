@@ -22,8 +22,10 @@ import dev.decant.store.port.StoreLimits;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.TestGroup.Node;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +79,35 @@ class FollowingTest {
             PeerCalls.Batch batch = new BatchReader(snapshot, LogVector.EMPTY, Optional.empty(), 1000).read();
             assertThat(batch.changes()).flatExtracting(PeerCalls.Changes::heads).containsExactly(newer.head());
         }
+    }
+
+    @Test
+    void theLogsTailInMemoryGivesTheBatchesThatTheDiskGives() {
+        group = new TestGroup(1, 1, 1, new TinyLimits(1 << 20));
+        Random random = group.loop.random;
+        List<LogVector> vectors = new ArrayList<>();
+        int fromMemory = 0;
+        for (int i = 0; i < 300; i++) {
+            if (i % 100 == 99) {
+                group.node(0).losePower();
+                group.node(0).start();
+                group.awaitVotes(SOON);
+            }
+            Run run = (Run) group.node(0).run();
+            vectors.add(run.vector());
+            group.loop.await(run.write(SHARD, group.rows("k", 1 + random.nextInt(4), random.nextInt(50)), i % 3 > 0));
+            group.loop.pass(ofMillis(random.nextInt(500)));
+            LogVector since = vectors.get(Math.max(0, i - random.nextInt(12)));
+            Optional<Origin> withRows = Optional.of(Origin.ORIGINAL).filter(it -> random.nextBoolean());
+            Snapshot disk = (Snapshot) group.loop.await(run.snapshot());
+            Optional<LogView> tail = run.tail().viewFor(since, withRows);
+            if (tail.isPresent()) {
+                fromMemory++;
+                assertThat(new BatchReader(tail.get(), since, withRows, 300).read())
+                        .isEqualTo(new BatchReader(disk, since, withRows, 300).read());
+            }
+        }
+        assertThat(fromMemory).isBetween(50, 250);
     }
 
     @Test
@@ -138,6 +169,25 @@ class FollowingTest {
         }
         group.lag = ofMillis(20);
         group.awaitEverywhere(writeOnlyTo(0), ofSeconds(6));
+    }
+
+    @Test
+    void aStreamThatIsOnlySlowIsNotBegunAnewAgainAndAgain() {
+        for (Duration slow : List.of(ofMillis(2_500), ofSeconds(6))) {
+            group = new TestGroup(1, 2, 1, StoreLimits.STANDARD);
+            group.loop.pass(ofSeconds(5));
+            group.pageLag = slow;
+            group.farBytes = 0;
+            List<Row> rows = group.rows("k", 400, 10_000);
+            for (Row row : rows) {
+                group.loop.await(group.write("site0", List.of(row)));
+                group.loop.pass(ofMillis(300));
+            }
+
+            group.awaitEverywhere(rows.get(399), slow.multipliedBy(2));
+            assertThat(group.events).filteredOn(Event.STREAM_BEGUN_ANEW::equals).hasSizeLessThan(4);
+            assertThat(group.farBytes).isLessThan(4_500_000L);
+        }
     }
 
     @Test

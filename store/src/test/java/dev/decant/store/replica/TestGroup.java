@@ -56,6 +56,9 @@ final class TestGroup implements GroupViews {
     /** Each way between sites. */
     Duration lag = Duration.ofMillis(20);
 
+    /** What a message of over 2 KB takes more between sites, as when its sender is overloaded. */
+    Duration pageLag = Duration.ZERO;
+
     boolean isCut;
     long farBytes;
     int calls;
@@ -137,7 +140,8 @@ final class TestGroup implements GroupViews {
             BiConsumer<byte[], Runnable> carry = (bytes, arrive) -> {
                 if (!(isFar && isCut) && !to.isSilent && !isSilent.getAsBoolean()) {
                     farBytes += isFar ? bytes.length : 0;
-                    loop.after(loop.moment().plus(isFar ? lag : Duration.ZERO), arrive);
+                    Duration way = bytes.length > 2_000 ? lag.plus(pageLag) : lag;
+                    loop.after(loop.moment().plus(isFar ? way : Duration.ZERO), arrive);
                 }
             };
             calls++;
