@@ -47,7 +47,6 @@
     <netty.version>4.1.138.Final</netty.version>
     <picocli.version>4.7.7</picocli.version>
     <slf4j.version>2.0.17</slf4j.version>
-    <vertx.version>4.5.27</vertx.version>
   </properties>
 
   <dependencyManagement>

@@ -7,7 +7,7 @@ import dev.decant.lab.history.Outcome;
 import dev.decant.lab.history.Recorder;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.URLEncoder;

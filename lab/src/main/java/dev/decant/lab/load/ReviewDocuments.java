@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
@@ -29,6 +30,12 @@ public final class ReviewDocuments {
 
     /** Words as often as a language uses them: a few dozen all the time, and a long tail. */
     private static final String[] WORDS = words();
+
+    /** The same in UTF-8, each in a slot that ends with its bytes' and its characters' counts. Every answer is spelt again from this. */
+    private static final int SLOT = 16;
+
+    private static final byte[] SLOTS = slots();
+    private static final int MOST_PROSE_BYTES = 1_400;
 
     private ReviewDocuments() {}
 
@@ -67,9 +74,11 @@ public final class ReviewDocuments {
         json.append(",\"submitted\":").append(1_600_000_000_000L + random.nextLong(200_000_000_000L));
         json.append(",\"votes\":{\"helpful\":").append(random.nextInt(40));
         json.append(",\"unhelpful\":").append(random.nextInt(6));
-        prose(json.append("},\"title\":\""), random, 20 + random.nextInt(30));
-        prose(json.append("\",\"text\":\""), random, 350 + random.nextInt(650));
-        return json.append("\"}").toString().getBytes(UTF_8);
+        byte[] head = json.append("},\"title\":\"").toString().getBytes(UTF_8);
+        ByteBuffer out = ByteBuffer.allocate(head.length + MOST_PROSE_BYTES).put(head);
+        prose(out, random, 20 + random.nextInt(30));
+        prose(out.put("\",\"text\":\"".getBytes(US_ASCII)), random, 350 + random.nextInt(650));
+        return Arrays.copyOf(out.array(), out.put((byte) '"').put((byte) '}').position());
     }
 
     /** The id of the write that these exact bytes belong to, or 0 if they are no review of this key. */
@@ -106,11 +115,30 @@ public final class ReviewDocuments {
         }
     }
 
-    private static void prose(StringBuilder json, SplittableRandom random, int length) {
-        int end = json.length() + length;
-        while (json.length() < end) {
-            json.append(word(random)).append(random.nextInt(12) == 0 ? ". " : " ");
+    private static void prose(ByteBuffer out, SplittableRandom random, int characters) {
+        byte[] bytes = out.array();
+        int at = out.position();
+        for (int left = characters; left > 0; left--) {
+            int slot = random.nextInt(WORDS.length) * SLOT;
+            System.arraycopy(SLOTS, slot, bytes, at, SLOT);
+            at += SLOTS[slot + SLOT - 2];
+            left -= SLOTS[slot + SLOT - 1];
+            if (random.nextInt(12) == 0) {
+                bytes[at++] = '.';
+                left--;
+            }
+            bytes[at++] = ' ';
         }
+        out.position(at);
+    }
+
+    private static byte[] slots() {
+        ByteBuffer slots = ByteBuffer.allocate(WORDS.length * SLOT);
+        for (String word : WORDS) {
+            byte[] bytes = word.getBytes(UTF_8);
+            slots.put(Arrays.copyOf(bytes, SLOT - 2)).put((byte) bytes.length).put((byte) word.length());
+        }
+        return slots.array();
     }
 
     private static String word(SplittableRandom random) {

@@ -3,36 +3,37 @@ package dev.decant.lab.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.PemTrustOptions;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.AsciiString;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.File;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
 
 /**
- * The way to one site's API servers, on an event loop of its own. It spreads requests as a load balancer would, and
+ * The way to one site's API servers, on event loops of its own. It spreads requests as a load balancer would, and
  * tries another server only if it could not connect: what was sent is never sent again, so no failure is hidden.
  */
 public final class SiteConnections implements AutoCloseable {
-
-    /** Long, so that what a server says on waking from a pause is heard and checked. */
-    private static final long PATIENCE_MILLIS = 180_000;
 
     private static final int CONNECTIONS_PER_SERVER = 2048;
 
@@ -47,17 +48,21 @@ public final class SiteConnections implements AutoCloseable {
     /** With this many requests unanswered, a server is passed over for a less busy one. */
     private static final int BUSY = 16;
 
+    private static final int MOST_LOOPS = 4;
     private static final long SHUN_NANOS = 500_000_000;
 
     private static final class Server {
         final URI url;
-        final HttpClient http;
+
+        /** One for each loop. */
+        final List<ConnectionPool> pools;
+
         final AtomicInteger unanswered = new AtomicInteger();
         volatile long shunnedUntil = System.nanoTime();
 
-        Server(URI url, HttpClient http) {
+        Server(URI url, List<ConnectionPool> pools) {
             this.url = url;
-            this.http = http;
+            this.pools = pools;
         }
 
         int burden() {
@@ -71,39 +76,46 @@ public final class SiteConnections implements AutoCloseable {
     private final String name;
     private final List<Server> servers;
     private final CharSequence authorization;
-    private final Vertx vertx =
-            Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
-    private final Context loop = vertx.getOrCreateContext();
+    private final EventLoopGroup threads = new NioEventLoopGroup(
+            Math.min(MOST_LOOPS, Integer.highestOneBit((Runtime.getRuntime().availableProcessors() + 1) / 2)),
+            new DefaultThreadFactory("load-loop", true));
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final AtomicInteger turn = new AtomicInteger();
 
     public SiteConnections(TargetServers target, String name) {
         this.index = target.sites().indexOf(name);
         this.name = name;
 
-        this.authorization = HttpHeaders.createOptimized("Bearer " + target.token());
-        HttpClientOptions options = new HttpClientOptions()
-                .setConnectTimeout(2_000)
-                .setKeepAliveTimeout(20)
-                .setMaxChunkSize(1 << 16);
-        target.ca().ifPresent(ca -> options.setTrustOptions(new PemTrustOptions().addCertPath(ca)));
+        this.authorization = AsciiString.of("Bearer " + target.token());
+        threads.forEach(it -> loops.add((EventLoop) it));
         List<URI> urls = requireNonNull(target.servers().get(name));
         this.servers = urls.stream()
                 .map(url -> new Server(
                         url,
-                        pool(
-                                options,
+                        pools(
+                                url,
+                                url.getScheme().equals("https") ? Optional.of(trusting(target.ca())) : Optional.empty(),
                                 index == 0 && url.equals(urls.get(0))
                                         ? CONNECTIONS_TO_FIRST_SERVER
                                         : CONNECTIONS_PER_SERVER)))
                 .toList();
     }
 
-    private HttpClient pool(HttpClientOptions options, int connections) {
-        return vertx.httpClientBuilder()
-                .with(options)
-                .with(new PoolOptions().setHttp1MaxSize(connections).setMaxWaitQueueSize(WAITING_PER_SERVER))
-                // A broken connection is reported by the request that was on it.
-                .withConnectHandler(connection -> connection.exceptionHandler(reset -> {}))
-                .build();
+    private List<ConnectionPool> pools(URI url, Optional<SslContext> tls, int connections) {
+        return loops.stream()
+                .map(it ->
+                        new ConnectionPool(it, url, tls, connections / loops.size(), WAITING_PER_SERVER / loops.size()))
+                .toList();
+    }
+
+    private static SslContext trusting(Optional<String> ca) {
+        try {
+            SslContextBuilder builder = SslContextBuilder.forClient();
+            ca.ifPresent(it -> builder.trustManager(new File(it)));
+            return builder.build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public int index() {
@@ -118,7 +130,7 @@ public final class SiteConnections implements AutoCloseable {
         return servers.stream().map(server -> server.url).toList();
     }
 
-    /** Asks any server. The future never fails, and completes on this site's loop. */
+    /** Asks any server. The future never fails, and completes on one of this site's loops. */
     public CompletableFuture<HttpAnswer> call(String method, String path, String body) {
         return call(Optional.empty(), HttpMethod.valueOf(method), path, body.getBytes(UTF_8));
     }
@@ -132,7 +144,8 @@ public final class SiteConnections implements AutoCloseable {
         Call call = new Call(method, path, body, new CompletableFuture<>());
         Optional<Server> named = only.map(url -> servers.get(servers().indexOf(url)));
         int othersToTry = only.isPresent() ? 0 : Math.min(3, servers.size() - 1);
-        loop.runOnContext(ignored -> connect(call, named.orElseGet(() -> choose(BUSY)), othersToTry));
+        int loop = Math.floorMod(turn.getAndIncrement(), loops.size());
+        loops.get(loop).execute(() -> send(call, loop, named.orElseGet(() -> choose(BUSY)), othersToTry));
         return call.answer();
     }
 
@@ -151,51 +164,44 @@ public final class SiteConnections implements AutoCloseable {
         return best;
     }
 
-    private void connect(Call call, Server server, int othersToTry) {
-        RequestOptions options = new RequestOptions()
-                .setMethod(call.method())
-                .setHost(server.url.getHost())
-                .setPort(server.url.getPort())
-                .setSsl(server.url.getScheme().equals("https"))
-                .setURI(call.path());
+    private void send(Call call, int loop, Server server, int othersToTry) {
         server.unanswered.incrementAndGet();
-        server.http
-                .request(options)
-                .onComplete(
-                        request -> send(call, request)
-                                .otherwise(HttpAnswer::none)
-                                .onSuccess(answer -> {
-                                    server.unanswered.decrementAndGet();
-                                    call.answer().complete(answer);
-                                }),
+        server.pools
+                .get(loop)
+                .send(
+                        request(call, server.url),
+                        answer -> {
+                            server.unanswered.decrementAndGet();
+                            call.answer().complete(answer);
+                        },
                         failure -> {
                             server.unanswered.decrementAndGet();
                             server.shunnedUntil = System.nanoTime() + SHUN_NANOS;
                             if (othersToTry > 0) {
-                                connect(call, choose(BUSY), othersToTry - 1);
+                                send(call, loop, choose(BUSY), othersToTry - 1);
                             } else {
                                 call.answer().complete(HttpAnswer.none(failure));
                             }
                         });
     }
 
-    private Future<HttpAnswer> send(Call call, HttpClientRequest request) {
-        request.idleTimeout(PATIENCE_MILLIS).putHeader(HttpHeaders.AUTHORIZATION, authorization);
-        var response = call.body().length == 0
-                ? request.send()
-                : request.putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-                        .send(Buffer.buffer(call.body()));
-        // The idle timeout ends with the head, and a server that loses its power after that closes no connection.
-        return response.compose(head -> head.body()
-                .timeout(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
-                .map(body -> new HttpAnswer(
-                        head.statusCode(),
-                        Objects.requireNonNullElse(head.getHeader(HttpHeaders.ETAG), ""),
-                        body.getBytes())));
+    private FullHttpRequest request(Call call, URI server) {
+        FullHttpRequest request = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, call.method(), call.path(), Unpooled.wrappedBuffer(call.body()));
+        request.headers()
+                .add(HttpHeaderNames.HOST, server.getAuthority())
+                .add(HttpHeaderNames.AUTHORIZATION, authorization);
+        if (call.body().length > 0) {
+            request.headers().add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+        }
+        if (call.body().length > 0 || !call.method().equals(HttpMethod.GET)) {
+            request.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, call.body().length);
+        }
+        return request;
     }
 
     @Override
     public void close() {
-        vertx.close().toCompletionStage().toCompletableFuture().join();
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }
