@@ -57,7 +57,7 @@ paths:
       operationId: putDocument
       summary: Put a document
       x-role: writer
-      parameters: [{$ref: "#/components/parameters/reservation"}]
+      parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/proposal"}]
       requestBody:
         required: true
         description: One JSON object in UTF-8, of at most 1 MiB.
@@ -71,7 +71,7 @@ paths:
       operationId: deleteDocument
       summary: Delete a document, whether or not it exists
       x-role: writer
-      parameters: [{$ref: "#/components/parameters/reservation"}]
+      parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/proposal"}]
       responses:
         "200": {$ref: "#/components/responses/Written"}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -86,8 +86,9 @@ paths:
       tags: [Documents]
       operationId: reserveVersion
       summary: Reserve a version for one put or delete, so that all its tries are one write
-      description: It changes nothing. The write begins with this call, so ask anew for each write.
+      description: It changes nothing. The write begins with this call, so ask anew for each write. With the `proposal` of a try that went unanswered, it reserves that try's version, or gives 409 if the try's fate can no longer be told.
       x-role: writer
+      parameters: [{$ref: "#/components/parameters/proposal"}]
       responses:
         "200":
           description: To be sent with every try, to any server of this site.
@@ -1083,6 +1084,7 @@ components:
   parameters:
     table: {name: table, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.:-]{0,127}$"}}
     tableId: {name: tableId, in: query, description: "Only the table with this id, and no other of its name.", schema: {$ref: "#/components/schemas/TableId"}}
+    proposal: {name: proposal, in: query, description: "`STAMP.MICROS.NONCE.SHA256`, for the first try of a plain write, in place of a reservation. The answers to reservations and to proposals have the header `Decant-Clock: STAMP.MICROS`. Add to that time all that has passed since that request was sent. NONCE is 16 random hex digits, and SHA256 is the body's, in hex. `409 proposal-overtaken` or `proposal-mistimed` changes nothing: take a reservation then. `Decant-Replaced` gives the timestamp of the version that the key had, or 0.", schema: {type: string}}
     reservation: {name: reservation, in: query, description: "All tries with the same reservation and document are one write, with one version.", schema: {$ref: "#/components/schemas/Reservation"}}
     id: {name: id, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, description: "A page may be shorter, or empty.", schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}

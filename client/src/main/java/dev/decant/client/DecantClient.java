@@ -130,7 +130,7 @@ public final class DecantClient {
 
         /**
          * How often a call may be sent; 8 by default. All tries of a put or delete are one write with one version,
-         * which takes a request more. With 1, each call is exactly one request. With more, the JDK may also send a read again at once if its connection closes.
+         * which at times takes a request more. With 1, each call is exactly one request. With more, the JDK may also send a read again at once if its connection closes.
          */
         public Builder attempts(int attempts) {
             this.attempts = attempts;

@@ -111,7 +111,7 @@ public final class Documents {
 
     private Call<String> write(String key, Request request) {
         Request reserve = Request.post("tables", table, "reservations", key);
-        return new Writes(transport).single(reserve.query("tableId", tableId), request.query("tableId", tableId));
+        return new Writes(transport).plain(reserve.query("tableId", tableId), request.query("tableId", tableId));
     }
 
     private static Document document(String key, HttpResponse<byte[]> response) {

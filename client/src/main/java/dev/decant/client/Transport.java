@@ -37,6 +37,7 @@ final class Transport {
     private final HttpSender wire;
     private final ServerRotation rotation;
     private final int attempts;
+    private final Proposals proposals = new Proposals();
 
     Transport(HttpSender wire, ServerRotation rotation, int attempts) {
         this.wire = wire;
@@ -58,6 +59,10 @@ final class Transport {
 
     <T> Call<T> call(Request request, Class<T> answer) {
         return call(request).map(response -> Json.read(response.body(), answer));
+    }
+
+    Proposals proposals() {
+        return proposals;
     }
 
     boolean retries() {

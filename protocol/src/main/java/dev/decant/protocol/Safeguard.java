@@ -15,6 +15,8 @@ public enum Safeguard {
     CLAIM_AHEAD,
     /** A write does not fail before time has passed its version. {@code Documents} */
     FAIL_LATE,
+    /** A version that a client proposes is taken only if its key has no other that is as great. {@code Documents} */
+    PROPOSAL_GOES_ABOVE,
     /** Two answers are a quorum only if neither knows a later term for the other. {@code Voice} */
     TERMS,
     /** A read gives a quorum what only one of its two replicas had, before it answers. {@code QuorumRows} */

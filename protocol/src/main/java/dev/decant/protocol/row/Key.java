@@ -33,9 +33,12 @@ public record Key(long hash, String text) implements Comparable<Key> {
     }
 
     public static long digest(byte[] bytes) {
+        return ByteBuffer.wrap(sha256(bytes)).getLong();
+    }
+
+    public static byte[] sha256(byte[] bytes) {
         try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
-                    .getLong();
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }

@@ -37,16 +37,16 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
                 .waitingWith(AT_LEAST)
                 .in(Lane.DOCUMENT);
         routes.put(PATH, Role.WRITER, this::put)
-                .withQuery(InputValidation.TABLE_ID, RESERVATION)
+                .withQuery(InputValidation.TABLE_ID, ProposedWrites.PROPOSAL, RESERVATION)
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT)
                 .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
         routes.delete(PATH, Role.WRITER, this::delete)
-                .withQuery(InputValidation.TABLE_ID, RESERVATION)
+                .withQuery(InputValidation.TABLE_ID, ProposedWrites.PROPOSAL, RESERVATION)
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT);
         routes.post("/v1/tables/{table}/reservations/{key+}", Role.WRITER, this::reserve)
-                .withQuery(InputValidation.TABLE_ID)
+                .withQuery(InputValidation.TABLE_ID, ProposedWrites.PROPOSAL)
                 .withoutBody()
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT);
@@ -105,14 +105,38 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
     }
 
     private CompletableFuture<Reply> reserve(ApiCall call) {
+        TableRef table = InputValidation.table(call);
+        Key key = InputValidation.key(call.path("key"));
+        ProposedWrites proposals = new ProposedWrites(writes);
+        Optional<String> proposal = call.query(ProposedWrites.PROPOSAL);
+        if (proposal.isPresent()) {
+            return proposals.reserve(table, key, proposal.get()).thenApply(DocumentRoutes::reserved);
+        }
         return documents
-                .reserve(InputValidation.table(call), InputValidation.key(call.path("key")), 0)
-                .thenCompose(writes::sign)
-                .thenApply(text -> Reply.json(200, Map.of(RESERVATION, text)));
+                .reserve(table, key, 0)
+                .thenCompose(it -> writes.sign(it)
+                        .thenCombine(
+                                proposals.clock(it.version().micros()),
+                                (text, clock) -> reserved(text).with(ProposedWrites.CLOCK_HEADER, clock)));
+    }
+
+    private static Reply reserved(String reservation) {
+        return Reply.json(200, Map.of(RESERVATION, reservation));
     }
 
     private CompletableFuture<Reply> write(ApiCall call, Key key, byte @Nullable [] document) {
         String reservation = call.query(RESERVATION).orElse(null);
+        Optional<String> proposal = call.query(ProposedWrites.PROPOSAL);
+        if (proposal.isPresent()) {
+            if (reservation != null) {
+                throw ProposedWrites.invalid();
+            }
+            return new ProposedWrites(writes)
+                    .write(InputValidation.table(call), key, document, proposal.get(), call.caller())
+                    .thenApply(it -> written(it.version())
+                            .with(ProposedWrites.CLOCK_HEADER, it.clock())
+                            .with(ProposedWrites.REPLACED_HEADER, Long.toString(it.replacedMicros())));
+        }
         return writes.write(InputValidation.table(call), key, document, reservation, call.caller())
                 .thenApply(DocumentRoutes::written);
     }

@@ -35,22 +35,33 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
     static final int CHARACTERS = 48;
 
     private static final byte FORMAT = 1;
+
+    /** Of a reservation that stands for a {@linkplain ProposedWrites proposal}. */
+    static final byte PROPOSED = 2;
+
     private static final int FIELD_BYTES = 21;
     private static final int SIGNATURE_BYTES = 15;
     private static final Pattern FORM = Pattern.compile("[A-Za-z0-9_-]{" + CHARACTERS + "}");
     private static final String HMAC = "HmacSHA256";
 
+    private record Keyed(byte[] secret, Mac mac) {}
+
+    /** Making one costs more than a signature. */
+    private static final ThreadLocal<Keyed> LAST_KEYED = new ThreadLocal<>();
+
     /** What the client is given. */
     public CompletableFuture<String> sign(Reservation reservation) {
+        return secrets.known().thenApply(known -> sign(reservation, FORMAT, known.get(0)));
+    }
+
+    static String sign(Reservation reservation, byte format, byte[] secret) {
         ByteBuffer text = ByteBuffer.allocate(FIELD_BYTES + SIGNATURE_BYTES)
-                .put(FORMAT)
+                .put(format)
                 .putInt(reservation.table().incarnation().orElseThrow())
                 .putLong(reservation.version().micros())
                 .putLong(reservation.version().tag());
-        return secrets.known().thenApply(known -> {
-            text.put(signature(known.get(0), text.array(), reservation.table(), reservation.key()));
-            return Base64.getUrlEncoder().encodeToString(text.array());
-        });
+        text.put(signature(secret, text.array(), reservation.table(), reservation.key()));
+        return Base64.getUrlEncoder().encodeToString(text.array());
     }
 
     /**
@@ -100,7 +111,8 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
                 .thenApply(known -> {
                     byte[] secret = signer(known, bytes, table, key).orElseThrow(DocumentWrites::notReserved);
                     ByteBuffer fields = ByteBuffer.wrap(bytes);
-                    if (fields.get() != FORMAT) {
+                    byte format = fields.get();
+                    if (format != FORMAT && format != PROPOSED) {
                         throw notReserved();
                     }
                     int incarnation = fields.getInt();
@@ -108,12 +120,15 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
                         throw table.notFound();
                     }
                     // The tag covers the document, so that a reservation that is used for two gives two versions.
-                    byte[] tag = hmac(secret, bytes, document == null ? new byte[0] : document);
-                    return new Reservation(
-                            TableRef.of(table.name(), incarnation),
-                            key,
-                            Version.ofWrite(
-                                    fields.getLong(), ByteBuffer.wrap(tag).getLong()));
+                    byte[] content = document == null ? new byte[0] : document;
+                    long micros = fields.getLong();
+                    Version version = format == PROPOSED
+                            ? ProposedWrites.version(secret, micros, fields.getLong(), Key.sha256(content))
+                            : Version.ofWrite(
+                                    micros,
+                                    ByteBuffer.wrap(hmac(secret, bytes, content))
+                                            .getLong());
+                    return new Reservation(TableRef.of(table.name(), incarnation), key, version);
                 });
     }
 
@@ -130,12 +145,16 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
         return Arrays.copyOf(hmac(secret, name, Arrays.copyOf(text, FIELD_BYTES)), SIGNATURE_BYTES);
     }
 
-    private static byte[] hmac(byte[] secret, byte[] first, byte[] second) {
+    static byte[] hmac(byte[] secret, byte[] first, byte[] second) {
         try {
-            Mac mac = Mac.getInstance(HMAC);
-            mac.init(new SecretKeySpec(secret, HMAC));
-            mac.update(first);
-            return mac.doFinal(second);
+            Keyed last = LAST_KEYED.get();
+            if (last == null || !MessageDigest.isEqual(last.secret, secret)) {
+                last = new Keyed(secret, Mac.getInstance(HMAC));
+                last.mac.init(new SecretKeySpec(secret, HMAC));
+                LAST_KEYED.set(last);
+            }
+            last.mac.update(first);
+            return last.mac.doFinal(second);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }
