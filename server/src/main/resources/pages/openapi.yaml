@@ -1412,6 +1412,8 @@ components:
         - {const: body-too-slow, title: "408", description: The body did not arrive within a minute.}
         - {const: table-exists, title: "409", description: "It is there, with another shape or before a restore."}
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
+        - {const: proposal-mistimed, title: "409", description: The proposal is not of this site's clock.}
+        - {const: proposal-overtaken, title: "409", description: The key has a greater version than the proposal.}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}
         - {const: table-not-ready, title: "409", description: It is still being created.}
         - {const: table-deleted, title: "409", description: "The table that this idempotency key created, found or moved has been deleted."}

@@ -63,7 +63,7 @@ final class Json {
     }
 
     private static JsonParser parser(String json) throws IOException {
-        return MAPPER.createParser(ESCAPE.matcher(json).replaceAll(Json::forJackson));
+        return MAPPER.createParser(json.contains("\\u") ? ESCAPE.matcher(json).replaceAll(Json::forJackson) : json);
     }
 
     /**

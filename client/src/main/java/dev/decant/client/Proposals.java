@@ -106,8 +106,7 @@ final class Proposals {
                 if (refusal.code().equals("proposal-overtaken")) {
                     share();
                 } else if (refusal.code().equals("proposal-mistimed")
-                        || (refusal.status() == 400
-                                && String.valueOf(refusal.getMessage()).contains("proposal"))) {
+                        || refusal.code().equals("invalid-query")) {
                     reading = null;
                 } else {
                     return false;

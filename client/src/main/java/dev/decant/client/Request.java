@@ -108,8 +108,10 @@ record Request(
 
     /** Java would send half a surrogate pair as '?', and so silently name another key or change a document. */
     static String wellFormed(String text) {
-        if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
-            throw new IllegalArgumentException("the text has an unpaired surrogate, which UTF-8 cannot carry");
+        for (int at = 0; at < text.length(); at++) {
+            if (Character.isSurrogate(text.charAt(at)) && !Character.isSupplementaryCodePoint(text.codePointAt(at++))) {
+                throw new IllegalArgumentException("the text has an unpaired surrogate, which UTF-8 cannot carry");
+            }
         }
         return text;
     }

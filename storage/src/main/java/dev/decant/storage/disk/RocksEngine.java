@@ -151,6 +151,9 @@ final class RocksEngine implements AutoCloseable {
         return requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(unnamedInJava))
                 .setCompressionType(compression)
                 .setWriteBufferSize(bufferBytes)
+                // A key that was not written lately is then not searched for in the buffers.
+                .setMemtablePrefixBloomSizeRatio(0.005)
+                .setMemtableWholeKeyFiltering(true)
                 .setArenaBlockSize(64 << 10)
                 .setMaxWriteBufferNumber(4)
                 // Each one makes the next read sort them all again.

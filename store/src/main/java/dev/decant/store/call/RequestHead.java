@@ -1,5 +1,6 @@
 package dev.decant.store.call;
 
+import dev.decant.store.format.Recurring;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Tag;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.Optional;
  * @param site the caller's
  * @param replica absent in a call to the node itself
  */
+@Recurring
 public record RequestHead(
         @Tag(1) int code,
         @Tag(2) long cluster,

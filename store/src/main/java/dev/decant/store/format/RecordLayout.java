@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordLayout {
     private static final int NUMBER = 0;
     private static final int DELIMITED = 2;
+    private static final int MOST_REMEMBERED_BYTES = 256;
     private static final ClassValue<RecordLayout> LAYOUTS = new ClassValue<>() {
         @Override
         protected RecordLayout computeValue(Class<?> type) {
@@ -32,6 +33,7 @@ final class RecordLayout {
     private final String name;
     private final Constructor<?> constructor;
     private final List<Field> fields = new ArrayList<>();
+    private final @Nullable Spellings spellings;
 
     static RecordLayout of(Class<?> type) {
         return LAYOUTS.get(type);
@@ -39,6 +41,7 @@ final class RecordLayout {
 
     private RecordLayout(Class<?> type) {
         name = type.getSimpleName();
+        spellings = type.isAnnotationPresent(Recurring.class) ? new Spellings() : null;
         RecordComponent[] components = type.getRecordComponents();
         for (RecordComponent component : components) {
             Tag tag = component.getAnnotation(Tag.class);
@@ -64,6 +67,20 @@ final class RecordLayout {
     }
 
     void write(ByteSink out, Object record) {
+        if (spellings == null) {
+            writeFields(out, record);
+        } else {
+            out.raw(spellings.bytesOf(record, this::spell));
+        }
+    }
+
+    private byte[] spell(Object record) {
+        ByteSink out = new ByteSink();
+        writeFields(out, record);
+        return out.toArray();
+    }
+
+    private void writeFields(ByteSink out, Object record) {
         for (Field field : fields) {
             Object value;
             try {
@@ -72,7 +89,9 @@ final class RecordLayout {
                 throw new IllegalStateException("cannot read a field of " + name, e);
             }
             if (field.isList) {
-                ((List<?>) value).forEach(it -> write(out, field, it));
+                for (Object each : (List<?>) value) {
+                    write(out, field, each);
+                }
             } else if (field.isOptional) {
                 ((Optional<?>) value).ifPresent(it -> write(out, field, it));
             } else if (!value.equals(field.codec.absent())) {
@@ -93,6 +112,12 @@ final class RecordLayout {
     }
 
     Object read(ByteBuffer in) {
+        return spellings == null || in.remaining() > MOST_REMEMBERED_BYTES
+                ? readFields(in)
+                : spellings.recordOf(in, this::readFields);
+    }
+
+    private Object readFields(ByteBuffer in) {
         Object[] values = new Object[fields.size()];
         while (in.hasRemaining()) {
             long prefix = ValueCodec.varint(in);

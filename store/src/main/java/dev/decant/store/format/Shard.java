@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
  *
  * @param storage its id
  */
+@Recurring
 public record Shard(
         @Tag(1) long group, @Tag(2) String storage, @Tag(3) HashRange range) implements Comparable<Shard> {
     /** The storage of the catalog's rows. No order makes this id. Its shard is filled from the start, in every replica. */

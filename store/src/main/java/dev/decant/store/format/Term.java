@@ -8,6 +8,7 @@ import java.util.Comparator;
  * @param rank that of the replica's {@link Holder}
  * @param tie random, since a disk that was put back takes the same start number again
  */
+@Recurring
 public record Term(
         @Tag(1) long rank, @Tag(2) long start, @Tag(3) long tie) implements Comparable<Term> {
     public static final Term NONE = new Term(0, 0, 0);

@@ -3,6 +3,7 @@ package dev.decant.wire.process;
 import dev.decant.protocol.port.ProtocolLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.time.Clock;
@@ -18,6 +19,11 @@ import java.util.random.RandomGeneratorFactory;
 /** One thread for clients' sockets, the protocol and the storage nodes' sockets, so a request never changes threads. */
 public final class NettyLoop implements ProtocolLoop, AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    static {
+        // Its wrappers make every use of a buffer dearer, also of those that it does not sample.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
 
     private final NioEventLoopGroup group = new NioEventLoopGroup(1, new DefaultThreadFactory("loop", true));
     private final EventLoop thread = group.next();
