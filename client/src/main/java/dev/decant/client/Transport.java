@@ -98,7 +98,7 @@ final class Transport {
             if (problem.code().equals(Unanswered.NOT_YET)) {
                 // The server is well, and has waited as long as the caller wanted.
                 rotation.answered(server);
-                return failedFuture(new Unanswered(problem.getMessage(), false, problem));
+                return failedFuture(new Unanswered(String.valueOf(problem.getMessage()), false, problem));
             }
             if (status >= 500) {
                 return failOver(server, problem.getMessage(), true, null);
