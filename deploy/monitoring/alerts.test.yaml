@@ -29,21 +29,25 @@ tests:
           - {labels: '{alertname="DecantOverloaded", site="b"}', value: 1}
           - {labels: '{alertname="DecantCorruptRow", site="c"}', value: 1}
 
-  - name: a site is cut off, and a disk fills
+  - name: a site is cut off, and two disks fill in a ring that is nearly empty
     interval: 1m
     input_series:
       - {series: 'decant_site_report_age_seconds{site="a", of="a"}', values: 2+0x20}
       - {series: 'decant_site_report_age_seconds{site="a", of="b"}', values: 0+60x20}
-      - {series: 'decant_disk_used_bytes{site="a", placement="cold"}', values: 80+0x20}
-      - {series: 'decant_disk_free_bytes{site="a", placement="cold"}', values: 20+0x20}
-      - {series: 'decant_disk_used_bytes{site="a", placement="hot"}', values: 50+0x20}
-      - {series: 'decant_disk_free_bytes{site="a", placement="hot"}', values: 50+0x20}
+      - {series: 'decant_node_disk_used_bytes{site="a", ring="hot", node="n1"}', values: 80+0x20}
+      - {series: 'decant_node_disk_free_bytes{site="a", ring="hot", node="n1"}', values: 20+0x20}
+      - {series: 'decant_node_disk_used_bytes{site="a", ring="hot", node="n2"}', values: 95+0x20}
+      - {series: 'decant_node_disk_free_bytes{site="a", ring="hot", node="n2"}', values: 5+0x20}
+      - {series: 'decant_node_disk_used_bytes{site="a", ring="hot", node="n3"}', values: 10+0x20}
+      - {series: 'decant_node_disk_free_bytes{site="a", ring="hot", node="n3"}', values: 990+0x20}
     promql_expr_test:
-      - expr: count by (alertname, of, placement) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, of, node) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="DecantSiteSilent", of="b"}', value: 1}
-          - {labels: '{alertname="DecantDiskFilling", placement="cold"}', value: 1}
+          - {labels: '{alertname="DecantDiskFilling", node="n1"}', value: 1}
+          - {labels: '{alertname="DecantDiskFilling", node="n2"}', value: 1}
+          - {labels: '{alertname="DecantDiskNearlyFull", node="n2"}', value: 1}
 
   - name: one node of a ring is down, another ring has lost two, and an isolated mover sees no node
     interval: 1m
@@ -59,17 +63,16 @@ tests:
         eval_time: 18m
         exp_samples:
           - {labels: '{alertname="DecantNodeDown", site="a", ring="hot"}', value: 1}
-          - {labels: '{alertname="DecantRingAtRisk", site="a", ring="hot"}', value: 1}
           - {labels: '{alertname="DecantRingOutage", site="a", ring="cold"}', value: 1}
 
-  - name: a node sets a replica aside, a shard is lost, and the sites last agreed over an hour ago
+  - name: a node sets a replica aside, a shard is lost, and the sites have stopped agreeing
     interval: 1m
     input_series:
       - {series: 'decant_node_files_set_aside{site="a", ring="hot", node="n1"}', values: 1+0x20}
       - {series: 'decant_node_files_set_aside{site="b", ring="hot", node="n2"}', values: 0+0x20}
       - {series: 'decant_events_total{site="b", event="shard-lost"}', values: 0+1x20}
       - {series: 'decant_events_total{site="c", event="replicas-differed"}', values: 0+1x20}
-      - {series: 'decant_agreement_age_seconds{site="a", placement="hot"}', values: 3000+60x20}
+      - {series: 'decant_agreement_age_seconds{site="a", placement="hot"}', values: 0+60x20}
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 15m
@@ -78,3 +81,61 @@ tests:
           - {labels: '{alertname="DecantShardLost", site="b"}', value: 1}
           - {labels: '{alertname="DecantReplicasDiffered", site="c"}', value: 1}
           - {labels: '{alertname="DecantSitesDisagree"}', value: 1}
+
+  - name: in one ring some group always lacks a replica for a while, and in another the same group does for hours
+    interval: 1m
+    input_series:
+      - {series: 'decant_ring_failures_to_outage{site="a", ring="hot", instance="m1"}', values: 1+0x200}
+      - {series: 'decant_ring_at_risk_seconds{site="a", ring="hot", instance="m1"}', values: 900+0x200}
+      - {series: 'decant_ring_at_risk_seconds{site="a", ring="hot", instance="isolated"}', values: 0+60x200}
+      - {series: 'decant_ring_at_risk_seconds{site="a", ring="cold", instance="m1"}', values: 0+60x200}
+    promql_expr_test:
+      - expr: count by (alertname, ring) (ALERTS{alertstate="firing"})
+        eval_time: 190m
+        exp_samples: [{labels: '{alertname="DecantRingAtRisk", ring="cold"}', value: 1}]
+
+  - name: one move waits for a site, one is held, and one copies for an hour and then stops
+    interval: 1m
+    input_series:
+      - {series: 'decant_move_step_age_seconds{site="a", step="copied"}', values: 0+60x50 0+0x1500}
+      - {series: 'decant_move_step_age_seconds{site="a", step="operator"}', values: 0+60x1500}
+      - {series: 'decant_move_step_age_seconds{site="a", step="created"}', values: 0+60x100 0+0x1400}
+      - {series: 'decant_copied_bytes_total{site="a"}', values: 0+1000x60 60000+0x1500}
+    promql_expr_test:
+      - expr: count by (alertname, step) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{alertname="DecantMoveWaits", step="copied"}', value: 1}]
+      - expr: count by (alertname, step) (ALERTS{alertstate="firing"})
+        eval_time: 95m
+        exp_samples: [{labels: '{alertname="DecantMoveWaits", step="created"}', value: 1}]
+      - expr: count by (alertname, step) (ALERTS{alertstate="firing"})
+        eval_time: 1450m
+        exp_samples: [{labels: '{alertname="DecantMoveWaits", step="operator"}', value: 1}]
+
+  - name: one site is overloaded, and another only holds a token to its rate
+    interval: 1m
+    input_series:
+      - {series: 'decant_http_requests_seconds_count{site="a", status="429"}', values: 0+100x20}
+      - {series: 'decant_rate_limited_total{site="a"}', values: 0+0x20}
+      - {series: 'decant_http_requests_seconds_count{site="b", status="429"}', values: 0+100x20}
+      - {series: 'decant_rate_limited_total{site="b"}', values: 0+100x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="DecantOverloaded", site="a"}', value: 1}]
+
+  - name: a server is not ready, another keeps losing its lease, and a mover's step keeps failing on a bug
+    interval: 1m
+    input_series:
+      - {series: 'decant_ready{site="a", instance="s1"}', values: 0+0x40}
+      - {series: 'decant_events_total{site="a", instance="s2", event="lease-lapsed"}', values: 0+1x40}
+      - {series: 'decant_events_total{site="a", instance="m1", event="step-failed"}', values: 0+1x40}
+      - {series: 'decant_events_total{site="a", instance="m1", event="invariant-broken"}', values: 0+1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="DecantNotReady"}', value: 1}
+          - {labels: '{alertname="DecantLeasesLapse"}', value: 1}
+          - {labels: '{alertname="DecantMoveStuck"}', value: 1}
+          - {labels: '{alertname="DecantInvariantBroken"}', value: 1}

@@ -21,9 +21,10 @@ groups:
         annotations:
           summary: "Over 0.1% of the ops in batches in {{ $labels.site }} end in a 5xx. The servers log each as request-failed, with what did not answer."
 
+      # A token that is over its rate is no overload.
       - alert: DecantOverloaded
         expr: |
-          sum by (site) (rate(decant_http_requests_seconds_count{status="429"}[5m]))
+          (sum by (site) (rate(decant_http_requests_seconds_count{status="429"}[5m])) - sum by (site) (rate(decant_rate_limited_total[5m])))
             / sum by (site) (rate(decant_http_requests_seconds_count[5m])) > 0.01
             or sum by (site) (rate(decant_batch_ops_total{status="429"}[5m]))
             / sum by (site) (rate(decant_batch_ops_total[5m])) > 0.01
@@ -43,11 +44,19 @@ groups:
 
       - alert: DecantDiskFilling
         expr: |
-          max by (site, placement) (decant_disk_used_bytes / (decant_disk_used_bytes + decant_disk_free_bytes)) > 0.75
+          max by (site, ring, node) (decant_node_disk_used_bytes / (decant_node_disk_used_bytes + decant_node_disk_free_bytes)) > 0.75
         for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Storage node {{ $labels.node }} is over 75% full, and compaction needs room."
+
+      - alert: DecantDiskNearlyFull
+        expr: |
+          max by (site, ring, node) (decant_node_disk_used_bytes / (decant_node_disk_used_bytes + decant_node_disk_free_bytes)) > 0.9
+        for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Placement {{ $labels.placement }} in {{ $labels.site }} is over 75% full, and compaction needs room. Pause moves toward it."
+          summary: "Storage node {{ $labels.node }} is over 90% full, and will soon refuse writes."
 
       - alert: DecantRingOutage
         expr: max by (site, ring) (decant_ring_failures_to_outage) == 0
@@ -55,21 +64,20 @@ groups:
         annotations:
           summary: "Ring {{ $labels.ring }} has lost a quorum in {{ $labels.site }}, and requests fail. `decant node list` names the nodes."
 
-      # At once, so silence it for a planned restart. Each mover reports, and one that is isolated sees every node as down.
+      # Each mover reports, and one that is isolated sees every node as down. So these go by the mover that sees most.
       - alert: DecantNodeDown
         expr: max by (site, ring, node) (decant_node_up + decant_node_catching_up) == 0
+        for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Storage node {{ $labels.node }} is down. Start it again, and touch no other node of ring {{ $labels.ring }} in {{ $labels.site }}."
+          summary: "Storage node {{ $labels.node }} has been down for 15 minutes. Start it again, or remove it."
 
+      # A dead node's replicas are rebuilt unasked. This allows that the time for 500 GB at 50 MB/s.
       - alert: DecantRingAtRisk
-        expr: |
-          max by (site, ring) (decant_ring_failures_to_outage) == 1
-            and on (site, ring) max by (site, ring, node) (decant_node_up) == 0
-        for: 15m
+        expr: min by (site, ring) (decant_ring_at_risk_seconds) > 3 * 3600
         labels: {severity: page}
         annotations:
-          summary: "Ring {{ $labels.ring }} in {{ $labels.site }} stays one failure from an outage: a node is down, or still catching up."
+          summary: "A group of ring {{ $labels.ring }} in {{ $labels.site }} has been one fault from losing its quorum for 3 hours. `decant node list` names the nodes."
 
       - alert: DecantReplicaSetAside
         expr: max by (site, node) (max_over_time(decant_node_files_set_aside[1h])) > 0 or sum by (site) (increase(decant_events_total{event="replica-set-aside"}[1h])) > 0
@@ -110,11 +118,23 @@ groups:
         annotations:
           summary: "A step of a move keeps failing in {{ $labels.site }}. `decant move list` says what it waits for."
 
-      - alert: DecantSitesDisagree
-        expr: max by (placement) (decant_agreement_age_seconds) > 3600
+      # The queue, the copy and an operator may rightly take hours.
+      - alert: DecantMoveWaits
+        expr: |
+          max by (step) (decant_move_step_age_seconds{step!~"queued|created|operator"}) > 1800
+            or max by (step) (decant_move_step_age_seconds) > 24 * 3600
+            or max by (step) (decant_move_step_age_seconds{step=~"queued|created"}) > 1800
+            and on () sum(increase(decant_copied_bytes_total[30m])) == 0
         labels: {severity: ticket}
         annotations:
-          summary: "The sites have not been known to agree on {{ $labels.placement }} for an hour. `decant status` says why."
+          summary: "A move has long been at the step '{{ $labels.step }}'. `decant move list` says what it waits for."
+
+      - alert: DecantSitesDisagree
+        expr: min by (placement) (decant_agreement_age_seconds) > 300
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Writes to {{ $labels.placement }} may take over 5 minutes to reach every site, and would be lost with theirs. `decant status` says why."
 
       - alert: DecantLeasesLapse
         expr: increase(decant_events_total{event="lease-lapsed"}[1h]) > 3

@@ -7,10 +7,12 @@ import { badge, button } from "./parts.js";
 import { recordTraffic } from "./plots.js";
 import { batchList, batchPage } from "./views/batches.js";
 import { moveList } from "./views/moves.js";
+import { nodeList } from "./views/nodes.js";
 import { overview } from "./views/overview.js";
 import { oldNews, ringsAtRisk } from "./views/sites.js";
 import { tablePage } from "./views/table.js";
 import { tableSearch } from "./views/tables.js";
+import { topLists } from "./views/top.js";
 
 const REFRESH_MILLIS = 1000;
 const SLOWEST_MILLIS = 5000;
@@ -19,6 +21,8 @@ const SECTIONS = {
   tables: { title: "Tables", list: tableSearch, page: tablePage },
   moves: { title: "Moves", list: moveList },
   batches: { title: "Batches", list: batchList, page: batchPage },
+  top: { title: "Top", list: topLists },
+  nodes: { title: "Nodes", list: nodeList },
 };
 
 let latestRefresh = 0;

@@ -1,5 +1,6 @@
 // The pieces that every view is made of.
 
+import { url } from "./api.js";
 import { h } from "./dom.js";
 
 const TONES = {
@@ -18,6 +19,15 @@ export function card(title, aside, ...body) {
 
 export function pageHeading(title, aside, ...buttons) {
   return h("div.page-heading", h("h1", title), aside, h("div.buttons", buttons));
+}
+
+/** Links that give a parameter of the section's address each of the values. Undefined stands for all. */
+export function filters(section, parameter, values, current) {
+  const href = (value) => (value ? url`#/${section}?${parameter}=${value}` : url`#/${section}`);
+  return h(
+    "div.filters",
+    values.map((value) => h("a", { href: href(value), "aria-current": value === current }, value ?? "all")),
+  );
 }
 
 export function button(label, onclick, kind = "") {

@@ -6,12 +6,16 @@ import static dev.decant.cli.terminal.ExitCode.REFUSED;
 import static dev.decant.cli.terminal.ExitCode.STILL_RUNNING;
 import static dev.decant.cli.terminal.ExitCode.USAGE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.client.DecantClient;
 import dev.decant.client.Document;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,6 +127,63 @@ class CommandLineIT {
         decant("repair start reviews --wait").exits(OK);
         assertThat(decant("doc get reviews r1 --site us-west").exits(OK).out()).isEqualTo("{\"stars\":5}\n");
         assertThat(decant("audit reviews").exits(OK).out()).contains("/promote", "/cancel");
+    }
+
+    @Test
+    void aBatchIsRolledBackAndExpired() throws IOException {
+        decant("table create undo:1 --placement hot").exits(OK);
+        decant("table create undo:2 --placement hot").exits(OK);
+        Path plan = Files.writeString(
+                folder.resolve("undo.plan"), "batch undo\nundo:1 placement=cold\nundo:2 placement=cold retain=0s\n");
+        decant("apply %s --wait", plan).exits(OK);
+        decant("move watch undo:2 --until purged").exits(OK);
+        decant("doc put undo:1 k {\"after\":1}").exits(OK);
+
+        decant("batch rollback undo --dry-run").exits(OK);
+        assertThat(decant("batch status undo").out()).doesNotContain("rolled back");
+        assertThat(decant("batch rollback undo --yes --wait").exits(FAILED).out())
+                .contains("Rolled back 1 table", "Skipped undo:2: the old copy has expired");
+        assertThat(primaryOf("undo:1").path("placement").asText()).isEqualTo("hot");
+        assertThat(decant("batch status undo").out()).contains("rolled back");
+
+        decant("batch expire undo --yes --wait").exits(OK);
+        assertThat(decant("table list undo:1").out()).containsPattern("hot/16 +[0-9.]+ k?B +1 ");
+        assertThat(decant("doc get undo:1 k").exits(OK).out()).contains("after");
+    }
+
+    @Test
+    void aTokenIsHeldToItsRateAndShowsAmongTheBusiest() {
+        decant("table create busy --placement hot").exits(OK);
+        String token = decant("token create greedy --role writer --rate 2/s")
+                .exits(OK)
+                .out()
+                .strip();
+        DecantClient greedy = DecantClient.builder()
+                .servers(List.of(URI.create(cluster.processes(ClusterProcess.Role.SERVER, "us-west")
+                        .get(0)
+                        .url()
+                        .toString())))
+                .token(token)
+                .attempts(1)
+                .build();
+
+        // That costs over two minutes of its rate.
+        greedy.documents("busy")
+                .put("k", "{\"a\":\"" + "x".repeat(1_040_000) + "\"}")
+                .execute();
+
+        await().atMost(Duration.ofSeconds(100))
+                .pollInterval(Duration.ofSeconds(1))
+                .untilAsserted(() -> {
+                    assertThatThrownBy(() -> greedy.documents("busy").get("k").execute())
+                            .hasMessageContaining("over its 2 requests");
+                    decant("doc get busy k").exits(OK);
+                    assertThat(decant("top --by bytes").exits(OK).out()).contains("busy");
+                    assertThat(decant("top tokens --json").exits(OK).json()).anySatisfy(it -> {
+                        assertThat(it.path("name").asText()).startsWith("greedy");
+                        assertThat(it.path("refusedPerSecond").asDouble()).isPositive();
+                    });
+                });
     }
 
     @Test

@@ -1,11 +1,13 @@
 package dev.decant.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -137,6 +139,39 @@ class ConsoleIT {
         assertThat(client.batches().get("quiet-songs").execute().moves().cancelled())
                 .isEqualTo(1);
         assertThat(primaryOf("songs")).isEqualTo("hot");
+    }
+
+    @Test
+    void theBusiestTablesAndTheNodesShowAndABatchIsRolledBack() throws IOException {
+        client.tables().create("hits", "hot", 1).execute();
+        browser.click("Tables");
+        browser.sees("hits hot/1");
+        client.batches().apply("batch chill\nhits placement=cold").execute();
+
+        browser.click("Nodes");
+        browser.sees(
+                "Every replica votes",
+                cluster.processes(ClusterProcess.Role.STORAGE, "us-east").get(0).name());
+        browser.click("us-west");
+        browser.sees(
+                cluster.processes(ClusterProcess.Role.STORAGE, "us-west").get(0).name());
+        browser.photograph("nodes");
+
+        browser.click("Top");
+        browser.click("bytes");
+        await().atMost(Duration.ofMinutes(2)).until(() -> {
+            client.documents("hits").put("k", "{}").execute();
+            return browser.count("a[href='#/tables/hits']") > 0;
+        });
+        browser.sees("Busiest tokens", "bootstrap");
+        browser.photograph("top");
+
+        browser.click("Batches");
+        browser.click("chill");
+        browser.sees("hits hot/1 → cold/1");
+        confirm("Roll back batch");
+        browser.sees("rolled back");
+        await().atMost(Duration.ofMinutes(2)).until(() -> primaryOf("hits").equals("hot"));
     }
 
     @Test

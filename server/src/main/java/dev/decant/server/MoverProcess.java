@@ -38,7 +38,8 @@ final class MoverProcess implements ProcessRole {
         reporting =
                 new PeriodicTask(ports, () -> reachesCatalog ? SiteReports.EVERY : limits.heartbeat(), this::report);
         // Apart from the reports, which need the catalog: its own nodes may be the ones that are down.
-        NodeGauges nodeGauges = new NodeGauges(components.settings().site(), components.meters());
+        NodeGauges nodeGauges =
+                new NodeGauges(ports.loop(), components.settings().site(), components.meters());
         watchingNodes = new PeriodicTask(
                 ports,
                 () -> SiteReports.EVERY,
@@ -46,6 +47,7 @@ final class MoverProcess implements ProcessRole {
     }
 
     private CompletableFuture<Void> report() {
+        gauges.showMoves(role.longestAtEachStep());
         return reports.processes()
                 .whenComplete((read, failure) -> reachesCatalog = failure == null)
                 .thenCompose(reports::publish)

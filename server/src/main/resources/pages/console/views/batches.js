@@ -1,4 +1,4 @@
-import { get, post, url } from "../api.js";
+import { get, post, Problem, url } from "../api.js";
 import { action } from "../dialog.js";
 import { h } from "../dom.js";
 import { ago, bytes, duration, number, percent } from "../format.js";
@@ -7,6 +7,7 @@ import { trafficPlots } from "../plots.js";
 import { loadMoves, moveGrid } from "./moves.js";
 
 const TONES = { promoted: "good", moving: "second", cancelled: "warn", refused: "bad", waiting: "idle" };
+const SWEEP_MILLIS = 300_000;
 const ENDED = ["promoted", "cancelled", "refused"];
 
 export const hasEnded = (batch) => ["done", "cancelled"].includes(batch.state);
@@ -50,8 +51,8 @@ export function batchCard(batch) {
   const copied = `${bytes(progress.bytes)} of ${bytes(progress.totalBytes)} moved (${percent(progress.fraction)} of the work)`;
   const eta = batch.state === "running" && h("strong", `ETA ${duration(batch.etaSeconds)}`);
   return card(
-    [link(batch), badge(batch.state)],
-    h("div.buttons", steering(batch)),
+    [link(batch), badge(batch.state), batch.rolledBack > 0 && badge("rolled back", "warn")],
+    h("div.buttons", steering(batch), undoing(batch)),
     countsBar(moves),
     h("div.legend", legend, h("span.rest", copied), eta),
     waitingFor(batch.waitingFor),
@@ -73,6 +74,26 @@ function steering({ name, state, moves }) {
       `Cancel ${unfinished}, and erase what they have copied. Promoted moves stay.`,
       true,
     ),
+  ];
+}
+
+function undoing({ name, moves, rolledBack }) {
+  const kept = moves.promoted - moves.purged;
+  if (kept === 0) return [];
+  const sweep = (label, verb, text) =>
+    action(label, {
+      title: name,
+      text,
+      danger: true,
+      async act() {
+        const { skipped } = await post(url`/v1/batches/${name}/${verb}`, undefined, undefined, SWEEP_MILLIS);
+        const [first] = skipped;
+        if (first) throw new Problem(409, `Done, but for ${number(skipped.length)}. ${first.table}: ${first.reason}`);
+      },
+    });
+  return [
+    sweep("Roll back batch", "rollback", `Take ${number(kept)} tables back, and cancel the other moves.`),
+    sweep("Expire batch", "expire", `Erase ${number(kept)} ${rolledBack ? "unused" : "old"} copies now, for good.`),
   ];
 }
 

@@ -1,7 +1,7 @@
 import { get, url } from "../api.js";
 import { h } from "../dom.js";
 import { percent, shape } from "../format.js";
-import { badge, bar, grid, pageHeading } from "../parts.js";
+import { badge, bar, filters, grid, pageHeading } from "../parts.js";
 
 export const STEPS = ["created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped", "purged"];
 const PAGE = 50;
@@ -14,14 +14,8 @@ export const moveList = {
   load: ({ query }) => loadMoves(query),
 
   render(page, status, { query }) {
-    const filters = [undefined, "queued", ...STEPS].map((state) =>
-      h(
-        "a",
-        { href: state ? url`#/moves?state=${state}` : "#/moves", "aria-current": state === query.state },
-        state ?? "all",
-      ),
-    );
-    return [pageHeading("Moves", h("div.filters", filters)), h("section.card", moveGrid(page, "moves", query))];
+    const states = filters("moves", "state", [undefined, "queued", ...STEPS], query.state);
+    return [pageHeading("Moves", states), h("section.card", moveGrid(page, "moves", query))];
   },
 };
 

@@ -85,7 +85,9 @@ public final class MoveReconciler {
                 });
         return loaded.thenCompose(facts -> {
             countRoom(facts, admission);
-            List<MoveTask> tasks = plan(job, facts).stream()
+            List<MoveTask> planned = plan(job, facts);
+            job.age().see(planned.isEmpty() ? null : planned.get(0), loop.nanos());
+            List<MoveTask> tasks = planned.stream()
                     .filter(task -> !aside.contains(task.order().rank()))
                     .toList();
             Optional<MoveTask> stray = tasks.stream().filter(this::isLeftBehind).findFirst();

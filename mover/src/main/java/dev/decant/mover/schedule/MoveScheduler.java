@@ -60,6 +60,13 @@ public final class MoveScheduler {
         stopped = true;
     }
 
+    /** By one of {@link StepAge#STEPS}: the seconds for which the slowest of this mover's tables has been there. */
+    public Map<String, Double> longestAtEachStep() {
+        Map<String, Double> longest = new HashMap<>();
+        jobs.values().forEach(job -> job.age().addTo(longest, ports.loop().nanos()));
+        return longest;
+    }
+
     boolean owns(String table) {
         return !stopped && membership.owns(table);
     }

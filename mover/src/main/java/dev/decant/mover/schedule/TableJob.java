@@ -19,6 +19,8 @@ final class TableJob {
     private final Runnable lookAgain;
     private final RetentionTimer retentions;
 
+    private final StepAge age = new StepAge();
+
     private String indexKey = "";
     private boolean mayClose;
     private boolean woken;
@@ -108,6 +110,10 @@ final class TableJob {
         }
         long stuck = Math.max(now - stuckSince, limits.firstRetry().toNanos());
         return Duration.ofNanos(Math.min(stuck, limits.lastRetry().toNanos()));
+    }
+
+    StepAge age() {
+        return age;
     }
 
     RetentionTimer retentions() {

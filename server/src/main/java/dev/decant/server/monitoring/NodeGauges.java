@@ -1,28 +1,37 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.monitoring.NodeMonitor.RingView;
 import dev.decant.server.monitoring.NodeStatus.Figures;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** The metrics of this site's storage nodes. A figure that is unknown is left out. */
 public final class NodeGauges {
     private record PerNode(MultiGauge gauge, ToLongFunction<NodeStatus> value) {}
 
+    private final ProtocolLoop loop;
     private final String site;
     private final MeterRegistry meters;
     private final MultiGauge failuresToOutage;
+    private final MultiGauge atRisk;
+    private final Map<String, WeakSpells> spellsByRing = new HashMap<>();
     private final List<PerNode> perNode = new ArrayList<>();
 
-    public NodeGauges(String site, MeterRegistry meters) {
+    public NodeGauges(ProtocolLoop loop, String site, MeterRegistry meters) {
+        this.loop = loop;
         this.site = site;
         this.meters = meters;
         failuresToOutage = SiteGauges.gauge(
                 meters, "ring.failures.to.outage", "How many more nodes must fail for some rows to lose their quorum");
+        atRisk = SiteGauges.gauge(
+                meters, "ring.at.risk.seconds", "The longest time for which any one group has lacked a voting replica");
         addState("up", "Whether the node answers reads", NodeStatus.UP, NodeStatus.DRAINING);
         addState("catching.up", "Whether the node runs, and answers no reads yet", NodeStatus.CATCHING_UP);
         addFigure("disk.used.bytes", "What the node's replicas take", Figures::usedBytes);
@@ -51,6 +60,15 @@ public final class NodeGauges {
         failuresToOutage.register(
                 NodeMonitor.health(rings, site).stream()
                         .map(ring -> MultiGauge.Row.of(Tags.of("ring", ring.name()), ring.failuresToOutage()))
+                        .toList(),
+                true);
+        atRisk.register(
+                rings.stream()
+                        .map(ring -> MultiGauge.Row.of(
+                                Tags.of("ring", ring.name()),
+                                spellsByRing
+                                        .computeIfAbsent(ring.name(), first -> new WeakSpells())
+                                        .longestAmong(ring.weakGroups().apply(site), loop.nanos())))
                         .toList(),
                 true);
         for (PerNode metric : perNode) {

@@ -4,6 +4,7 @@ import static java.util.function.BinaryOperator.minBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.decant.mover.agreement.RepairWatermark;
+import dev.decant.mover.schedule.StepAge;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.server.monitoring.SiteReports.Disk;
@@ -24,6 +25,7 @@ public final class SiteGauges {
     private final MultiGauge free;
     private final MultiGauge reportAge;
     private final MultiGauge agreementAge;
+    private final MultiGauge stepAge;
 
     public SiteGauges(ProtocolLoop loop, String site, MeterRegistry meters) {
         this.loop = loop;
@@ -31,6 +33,8 @@ public final class SiteGauges {
         used = gauge(meters, "disk.used.bytes", "What a placement takes on this site's nodes");
         free = gauge(meters, "disk.free.bytes", "What is left on the disks of a placement's nodes in this site");
         reportAge = gauge(meters, "site.report.age.seconds", "How old this site's latest report from a site is");
+        stepAge =
+                gauge(meters, "move.step.age.seconds", "How long the slowest of this mover's moves has been at a step");
         agreementAge = gauge(meters, "agreement.age.seconds", "All sites have every write older than this");
     }
 
@@ -50,6 +54,14 @@ public final class SiteGauges {
                         it -> it.getValue().upTo().orElseThrow(),
                         minBy(Instant::compareTo)));
         showAges(agreementAge, "placement", byShortName, Instant::toEpochMilli);
+    }
+
+    public void showMoves(Map<String, Double> secondsByStep) {
+        stepAge.register(
+                StepAge.STEPS.stream()
+                        .map(step -> MultiGauge.Row.of(Tags.of("step", step), secondsByStep.getOrDefault(step, 0.0)))
+                        .toList(),
+                true);
     }
 
     private static void showBytes(MultiGauge gauge, List<Disk> disks, ToLongFunction<Disk> bytes) {
