@@ -4,6 +4,20 @@ One file for each key decision: the problem, the options with their numbers, the
 
 A file is not rewritten when the code changes. So those before 0305 mostly **use old names** for classes, modules and ideas, and [0305](0305-layout-and-names.md) has the table of old and new ones.
 
+## The decisions that shape today's product
+
+Read these first. Many of the others are about Cassandra, which is gone.
+
+1. [0001](0001-main-job-and-target.md): the main job, and how its speed is counted.
+2. [0003](0003-the-move-protocol.md): a move is a set of facts, and each site confirms each step.
+3. [0004](0004-one-ledger-port.md): one thread runs the protocol, so a simulator can run it too.
+4. [1400](1400-a-store-of-our-own.md): a store of our own, and its formats.
+5. [1721](1721-replicas-streams-and-joins.md): replicas follow each other's logs, and join before they vote.
+6. [1480](1480-the-catalog-on-groups.md): the catalog lives on the same store.
+7. [1500](1500-a-fill-in-two-passes.md) and [1501](1501-the-steps-on-groups.md): a move is a fill and a carry.
+8. [1502](1502-agreement-as-an-age.md): how far the sites agree is an age, and a repair is a barrier.
+9. [1620](1620-the-upgrade-is-one-copy-below-the-catalog.md): the upgrade from Cassandra.
+
 ## The design
 
 - [0001](0001-main-job-and-target.md) The main job is a week's batch of moves, and speed counts only while clients do not notice.

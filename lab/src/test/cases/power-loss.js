@@ -37,7 +37,7 @@ probe('power-loss', async () => {
     docs.forEach((doc, key) => acked.push({path, key, x: doc.x, site: east.site}));
   }
   // Nodes that do not sync can lose a moving table's whole shard, and then rightly refuse its reads, which shows no lost write.
-  // So the control also writes to a table that stays where it is, made while they still sync, and compares that one first.
+  // So the control also writes to a table that stays where it is, made while they still sync, and compares only that one.
   const written = process.env.CONTROL ? [await table('still', 'hot', 2), ...tables] : tables;
   if (process.env.CONTROL) fs.writeFileSync(`${dir}/careless`, '');
   let next = 0, moves = 0, busy;
@@ -80,7 +80,7 @@ probe('power-loss', async () => {
     const back = await allListen(nodes, 300);
     say(`${what}: ${acked.length - before} writes, ${moves} moves so far`);
     promise(back, `${what}: not every node came back within 5 minutes`);
-    for (const path of written) for (const server of servers) {
+    for (const path of process.env.CONTROL ? [written[0]] : tables) for (const server of servers) {
       const own = acked.filter(w => w.site === server.site && w.path === path), lost = await missing(server, own);
       promise(!lost.length, `${what}: ${lost.length} of ${own.length} writes that ${server.site} acknowledged are gone there, such as ${nameOf(lost[0]?.path ?? '')}/${lost[0]?.key}`);
     }

@@ -14,10 +14,13 @@ import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -33,7 +36,11 @@ public final class NodeMonitor {
     private static final Duration REFRESH = Duration.ofMinutes(1);
 
     /** @param failuresToOutage in a site: see {@link RingHealth} */
-    public record RingView(String name, List<NodeStatus> nodes, ToIntFunction<String> failuresToOutage) {
+    public record RingView(
+            String name,
+            List<NodeStatus> nodes,
+            ToIntFunction<String> failuresToOutage,
+            Function<String, Set<Long>> weakGroups) {
         /** Without those that are drained, which may have been switched off. */
         public List<NodeStatus> nodesIn(String site) {
             return nodes.stream()
@@ -165,7 +172,8 @@ public final class NodeMonitor {
                         .map(ring -> new RingView(
                                 ring.getKey(),
                                 ring.getValue(),
-                                site -> failuresToOutage(known, ring.getKey(), site, reports)))
+                                site -> failuresToOutage(known, ring.getKey(), site, reports),
+                                site -> lackingAVoter(weakGroups(known, ring.getKey(), site, reports))))
                         .toList(),
                 known,
                 reports);
@@ -173,16 +181,34 @@ public final class NodeMonitor {
 
     /** By the ring's weakest group. A ring that has none yet counts as whole. */
     static int failuresToOutage(List<Group> groups, String ring, String site, Map<String, NodeCalls.Report> reports) {
-        long fewest = Group.FULL_SEATS - 1;
+        return weakGroups(groups, ring, site, reports).values().stream()
+                .min(Integer::compare)
+                .orElse(Group.FULL_SEATS - 1);
+    }
+
+    /** Those that fewer than two failures would cost their quorum, each with that number. */
+    private static Map<Group, Integer> weakGroups(
+            List<Group> groups, String ring, String site, Map<String, NodeCalls.Report> reports) {
+        Map<Group, Integer> weak = new HashMap<>();
         for (Group group : groups) {
             List<Holder> holders = group.candidatesIn(site);
             if (holders.stream().anyMatch(it -> it.node().ring().equals(ring))) {
-                long voters = holders.stream()
+                int voters = (int) holders.stream()
                         .filter(it -> NodeReports.votes(it, reports))
                         .count();
-                fewest = Math.min(fewest, voters - group.quorum() + 1);
+                if (voters <= group.quorum()) {
+                    weak.put(group, Math.max(0, voters - group.quorum() + 1));
+                }
             }
         }
-        return (int) Math.max(0, fewest);
+        return weak;
+    }
+
+    /** A trial cluster's group is always weak, so it counts only without its quorum. */
+    private static Set<Long> lackingAVoter(Map<Group, Integer> weak) {
+        return weak.entrySet().stream()
+                .filter(it -> it.getKey().seats() == Group.FULL_SEATS || it.getValue() == 0)
+                .map(it -> it.getKey().id())
+                .collect(Collectors.toSet());
     }
 }
