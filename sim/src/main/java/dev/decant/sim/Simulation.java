@@ -5,14 +5,30 @@ import dev.decant.sim.campaign.Simulator;
 import dev.decant.sim.check.RarePaths;
 import dev.decant.sim.run.Run;
 import dev.decant.sim.story.Story;
+import dev.decant.sim.wide.WideRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The way into the simulator, for a campaign that may have loaded it with an altered protocol. */
 public final class Simulation implements Simulator {
+    private final @Nullable Width width;
+
+    public Simulation() {
+        this(null);
+    }
+
+    private Simulation(@Nullable Width width) {
+        this.width = width;
+    }
+
     @Override
     public Outcome run(long seed, @Nullable Reader reader) {
-        return Run.play(seed, reader);
+        return width == null ? Run.play(seed, reader) : WideRun.play(seed, width, reader);
+    }
+
+    @Override
+    public Simulator widened(Width wanted) {
+        return new Simulation(wanted);
     }
 
     @Override
@@ -22,6 +38,6 @@ public final class Simulation implements Simulator {
 
     @Override
     public List<String> rarePaths() {
-        return RarePaths.all();
+        return width == null ? RarePaths.all() : List.of();
     }
 }

@@ -76,6 +76,11 @@ public final class SafeguardRemover {
         }
 
         @Override
+        public Simulator widened(Width width) {
+            return new Weakened(copy.widened(width), removed);
+        }
+
+        @Override
         public List<String> rarePaths() {
             return copy.rarePaths();
         }

@@ -14,9 +14,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -49,6 +51,9 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--story", paramLabel = "FILE", description = "Play a story, and print what came of each command.")
     private @Nullable Path story;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable Wide wide;
+
     @Option(names = "--threads", description = "Default: one for each core.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -76,6 +81,13 @@ public final class SimCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Simulator simulator = without == null ? SafeguardRemover.all() : SafeguardRemover.without(without);
+        if (wide != null) {
+            if (wide.nodes < 18 || wide.sites < 1 || wide.sites > 4 || wide.minutes < 1) {
+                throw new ParameterException(
+                        spec.commandLine(), "a wide run takes 18 nodes or more, 1 to 4 sites, and a minute or more");
+            }
+            simulator = simulator.widened(new Simulator.Width(wide.sites, wide.nodes, wide.minutes));
+        }
         Seeds range = Seeds.parse(seeds);
         Simulator.Reader reader = trace.length == 0 ? null : new Simulator.Reader(out()::println, trace.length > 1);
         if (story != null) {
@@ -157,6 +169,24 @@ public final class SimCommand implements Callable<Integer> {
 
     private PrintWriter err() {
         return spec.commandLine().getErr();
+    }
+
+    static final class Wide {
+        @Option(
+                names = "--wide",
+                paramLabel = "NODES",
+                required = true,
+                description = "So many nodes in each site, under faults that never stop.")
+        private int nodes;
+
+        @Option(names = "--sites", defaultValue = "4", description = "Of a wide run. Default: ${DEFAULT-VALUE}.")
+        private int sites;
+
+        @Option(
+                names = "--minutes",
+                defaultValue = "10",
+                description = "For which it orders moves. Default: ${DEFAULT-VALUE}.")
+        private int minutes;
     }
 
     static final class RuleNames implements Iterable<String> {

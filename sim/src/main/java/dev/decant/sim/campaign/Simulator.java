@@ -9,8 +9,14 @@ public interface Simulator {
     /** Who reads a run's trace, and whether it has the calls that went well too. */
     record Reader(Consumer<String> lines, boolean everyCall) {}
 
+    /** @param nodes of each site, beside the catalog's */
+    record Width(int sites, int nodes, int minutes) {}
+
     /** The reader may be null. */
     Outcome run(long seed, @Nullable Reader reader);
+
+    /** The same build, whose seeds are runs of the wide shape. */
+    Simulator widened(Width width);
 
     /** Plays a story's commands, and returns the story with the answers that they got. */
     String tell(String story, long seed, @Nullable Reader reader);

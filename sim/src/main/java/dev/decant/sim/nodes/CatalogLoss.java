@@ -22,7 +22,7 @@ public record CatalogLoss(SimulatedStore store) {
     private static final Shard SHARED = Shard.ofCatalog(Group.CATALOG);
     private static final String FACTS = Catalog.partitionOf("").name();
 
-    private static final String MAY_GO = "beacons|echoes|owners.*|ended.*";
+    private static final String MAY_GO = "beacons|echoes|summaries|owners.*|ended.*";
 
     /** Says whether it did. The nodes are then down. */
     public boolean strike(int site) {

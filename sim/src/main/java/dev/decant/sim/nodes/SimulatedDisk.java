@@ -252,7 +252,14 @@ final class SimulatedDisk implements Disk {
 
         @Override
         public void scan(Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-            open().scan(column, from, to, visitor);
+            // A clone reads to the end of the disk, and belongs to no move.
+            boolean isOfOneShard = column == Column.ROWS && from.length > 0 && from[0] == to[0];
+            open().scan(column, from, to, (key, value) -> {
+                if (isOfOneShard) {
+                    drive.backend.scanned(key, workers.site());
+                }
+                return visitor.test(key, value);
+            });
         }
 
         @Override

@@ -58,6 +58,10 @@ public final class SimulatedWorkers implements Workers {
         }
     }
 
+    int site() {
+        return machine.site();
+    }
+
     void later(long nanos, Runnable task) {
         backend.timeline().after(nanos, () -> machine.accept(task));
     }

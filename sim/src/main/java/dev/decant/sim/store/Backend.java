@@ -12,6 +12,7 @@ import dev.decant.sim.machine.EventQueue;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.machine.Trace;
+import dev.decant.store.replica.ReplicaSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a world stores its rows in, as its faults and checkers see it. */
 public abstract class Backend {
@@ -40,6 +43,7 @@ public abstract class Backend {
     private Consumer<Call> onWrite = call -> {};
     private Consumer<Call> onStored = call -> {};
     private Consumer<Storage> onPurge = storage -> {};
+    private @Nullable ObjIntConsumer<String> onScanned;
     private BiConsumer<String, List<Fact>> onFactsLost = (table, left) -> {};
 
     protected Backend(EventQueue timeline, SeededRandom random, Trace trace, int sites) {
@@ -166,6 +170,17 @@ public abstract class Backend {
     /** Told whenever a purge lands on any replica. */
     public void onPurge(Consumer<Storage> listener) {
         onPurge = onPurge.andThen(listener);
+    }
+
+    /** Told the storage's id and the site, for each row that a scan of any disk passes. */
+    public void onScanned(ObjIntConsumer<String> listener) {
+        onScanned = listener;
+    }
+
+    public void scanned(byte[] rowKey, int site) {
+        if (onScanned != null) {
+            onScanned.accept(ReplicaSnapshot.storageOf(rowKey), site);
+        }
     }
 
     /** The listener is shown the table's facts that are left on any disk. */

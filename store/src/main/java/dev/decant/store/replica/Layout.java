@@ -291,12 +291,8 @@ final class Layout {
 
     /** The shard in a key of STATE, or of the index. */
     static Shard shardOf(long group, byte[] key) {
-        HexFormat hex = HexFormat.of();
         ByteBuffer in = ByteBuffer.wrap(key).position(1 + STORAGE_BYTES);
-        return new Shard(
-                group,
-                hex.formatHex(key, 13, 17) + hex.formatHex(key, 1, 13),
-                new HashRange(in.getLong(), in.getLong()));
+        return new Shard(group, storageAt(key, 1), new HashRange(in.getLong(), in.getLong()));
     }
 
     private static ByteBuffer shardKey(byte kind, Shard shard, int numbers) {
@@ -314,6 +310,11 @@ final class Layout {
     static boolean isStorageId(String id) {
         return id.length() == 2 * STORAGE_BYTES
                 && id.chars().allMatch(it -> (it >= '0' && it <= '9') || (it >= 'a' && it <= 'f'));
+    }
+
+    static String storageAt(byte[] key, int at) {
+        return HexFormat.of().formatHex(key, at + 12, at + STORAGE_BYTES)
+                + HexFormat.of().formatHex(key, at, at + 12);
     }
 
     private static ByteBuffer putStorage(ByteBuffer out, String id) {

@@ -72,4 +72,8 @@ public interface ReplicaSnapshot extends AutoCloseable {
 
     @Override
     void close();
+
+    static String storageOf(byte[] rowKey) {
+        return Layout.storageAt(rowKey, 0);
+    }
 }
