@@ -23,9 +23,9 @@ public final class FaultSwitches {
     private static final int ROUND_TRIP = 0;
     private static final int CUT = ROUND_TRIP + 1;
     private static final int ISOLATED = CUT + PAIRS;
-    private static final int LAG = ISOLATED + LoopbackAddresses.MAX_PROCESSES;
-    private static final int SKEW = LAG + LoopbackAddresses.MAX_PROCESSES;
-    private static final int BYTES = SKEW + LoopbackAddresses.MAX_PROCESSES;
+    private static final int LAG = ISOLATED + LoopbackAddresses.PER_TIER;
+    private static final int SKEW = LAG + LoopbackAddresses.PER_TIER;
+    private static final int BYTES = SKEW + LoopbackAddresses.PER_TIER;
     private static final int LOSSES = BYTES + PAIRS;
     private static final int LOST_BYTES = LOSSES + 1;
     private static final int SLOTS = LOST_BYTES + 1;
@@ -35,7 +35,7 @@ public final class FaultSwitches {
     public FaultSwitches(Path file) {
         try (FileChannel channel =
                 FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            slots = channel.map(FileChannel.MapMode.READ_WRITE, 0, (long) SLOTS * Long.BYTES);
+            slots = channel.map(FileChannel.MapMode.READ_WRITE, 0, (long) LoopbackAddresses.TIERS * SLOTS * Long.BYTES);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -46,12 +46,12 @@ public final class FaultSwitches {
     }
 
     public void lag(int node, Duration oneWay) {
-        set(LAG + node, oneWay.toNanos());
+        set(slotOf(LAG, node), oneWay.toNanos());
     }
 
     /** For a connection that another site has opened to this node. */
     long oneWayNanos(int node) {
-        return get(ROUND_TRIP) / 2 + get(LAG + node);
+        return get(ROUND_TRIP) / 2 + get(slotOf(LAG, node));
     }
 
     public void cut(int fromSite, int toSite) {
@@ -80,30 +80,28 @@ public final class FaultSwitches {
     }
 
     boolean lags(int node) {
-        return get(LAG + node) != 0;
+        return get(slotOf(LAG, node)) != 0;
     }
 
     public void isolate(int process) {
-        set(ISOLATED + process, 1);
+        set(slotOf(ISOLATED, process), 1);
     }
 
     boolean isIsolated(int process) {
-        return get(ISOLATED + process) != 0;
+        return get(slotOf(ISOLATED, process)) != 0;
     }
 
     /** Ends every cut, isolation and lag. */
     public void heal() {
-        for (int slot = CUT; slot < SKEW; slot++) {
-            set(slot, 0);
-        }
+        for (int tier = 0; tier < LoopbackAddresses.TIERS; tier++) { for (int slot = CUT; slot < SKEW; slot++) { set(tier * SLOTS + slot, 0); } }
     }
 
     public void skew(int process, Duration offset) {
-        set(SKEW + process, offset.toNanos());
+        set(slotOf(SKEW, process), offset.toNanos());
     }
 
     long skewNanos(int process) {
-        return get(SKEW + process);
+        return get(slotOf(SKEW, process));
     }
 
     void count(int fromSite, int toSite, long bytes) {
@@ -114,7 +112,10 @@ public final class FaultSwitches {
         return get(BYTES + pair(fromSite, toSite));
     }
 
-    private static int pair(int fromSite, int toSite) {
+    /** The first tier lies as in earlier releases, whose processes share this file during an upgrade. */
+ private static int slotOf(int kind, int process) { return process / LoopbackAddresses.PER_TIER * SLOTS + kind + process % LoopbackAddresses.PER_TIER; }
+
+ private static int pair(int fromSite, int toSite) {
         return fromSite * LoopbackAddresses.MAX_SITES + toSite;
     }
 

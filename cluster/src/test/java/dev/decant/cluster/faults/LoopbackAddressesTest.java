@@ -1,5 +1,7 @@
 package dev.decant.cluster.faults;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,5 +21,19 @@ class LoopbackAddressesTest {
             assertThat(LoopbackAddresses.draw(new Random(1)))
                     .isNotEqualTo(LoopbackAddresses.around(node.getInetAddress().getHostAddress()));
         }
+    }
+
+    @Test
+    void everyProcessOfTheLargestClusterHasItsOwnNumberAndTellsItsSite() throws Exception {
+        LoopbackAddresses addresses = new LoopbackAddresses("127.16.200");
+        Set<Integer> numbers = new HashSet<>();
+        for (int site = 0; site < LoopbackAddresses.MAX_SITES; site++) {
+            for (int index = 0; index < LoopbackAddresses.MAX_PER_SITE; index++) {
+                String address = addresses.of(site, index);
+                assertThat(LoopbackAddresses.site(InetAddress.getByName(address))).isEqualTo(site);
+                assertThat(numbers.add(LoopbackAddresses.process(address))).isTrue();
+            }
+        }
+        assertThat(numbers).allMatch(it -> it < LoopbackAddresses.TIERS * LoopbackAddresses.PER_TIER);
     }
 }

@@ -31,7 +31,7 @@ final class BenchOptions {
     @Option(names = "--separate-rings", description = "Give each placement a ring of its own.")
     boolean separateRings;
 
-    @Option(names = "--rate", description = "Requests a second. Default: half of the capacity that it measures.")
+    @Option(names = "--rate", description = "Requests a second, or 0 for half of the capacity. Default: ${DEFAULT-VALUE}.")
     int rate;
 
     @Option(names = "--warm-up", description = "Seconds of load before anything counts. Default: ${DEFAULT-VALUE}.")
@@ -47,7 +47,13 @@ final class BenchOptions {
     @Option(names = "--json", description = "End with the figures as one line of JSON.")
     boolean json;
 
-    ClusterShape shape() {
+    /** With other defaults. */
+ static BenchOptions of(int sites, int nodes, int servers, int rate) {
+ BenchOptions options = new BenchOptions();
+ options.sites = sites; options.nodes = nodes; options.servers = servers; options.rate = rate;
+ return options; }
+
+ ClusterShape shape() {
         return new ClusterShape()
                 .sites(sites)
                 .movers(movers)

@@ -20,7 +20,17 @@ final class Report {
         System.out.println(format.formatted(arguments));
     }
 
-    void json(Object figures) {
+    /** Gives the seconds that it took. */
+ double timed(String what, Runnable work) {
+ double seconds = seconds(work);
+ result("%s took %.1f s", what, seconds);
+ return seconds; }
+
+ static double seconds(Runnable work) { long start = System.nanoTime(); work.run(); return secondsSince(start); }
+
+ static double secondsSince(long nanos) { return round((System.nanoTime() - nanos) / 1e9); }
+
+ void json(Object figures) {
         System.out.println(JSON.valueToTree(figures));
     }
 

@@ -1,5 +1,6 @@
 package dev.decant.lab.bench;
 
+import dev.decant.cluster.ClusterShape;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
@@ -32,16 +33,18 @@ final class Testbed implements AutoCloseable {
     private final Report report;
     private final Path dir;
     private final LocalCluster cluster;
-    private final Load load;
+    private Load load;
     private Traffic traffic;
     private UsageMeter meter;
 
-    @SuppressWarnings("NullAway.Init") // traffic and its meter start later
-    Testbed(BenchOptions setup, List<Table> tables, Report report) throws IOException {
+    Testbed(BenchOptions setup, List<Table> tables, Report report) throws IOException { this(setup, setup.shape(), tables, report); }
+
+ @SuppressWarnings("NullAway.Init") // traffic and its meter start later
+    Testbed(BenchOptions setup, ClusterShape shape, List<Table> tables, Report report) throws IOException {
         this.setup = setup;
         this.report = report;
         dir = setup.dir != null ? setup.dir : Files.createTempDirectory("decant-bench");
-        cluster = LocalCluster.up(dir, setup.shape());
+        cluster = LocalCluster.up(dir, shape);
         load = new Load(TargetServers.read(dir.resolve("cluster.json")), tables, dir.resolve("history"));
         report.progress("%d processes are up in %s", cluster.processes().size(), dir);
     }
@@ -58,7 +61,14 @@ final class Testbed implements AutoCloseable {
         return meter;
     }
 
-    /** A client in the first site. */
+    /** Starts the record anew afterwards, as that of so many documents would not fit in memory. */
+ void preloadUnrecorded() {
+ Preload.run(cluster, load);
+ load.close();
+ load = new Load(TargetServers.read(dir.resolve("cluster.json")), load.tables(), dir.resolve("history"), true);
+ }
+
+ /** A client in the first site. */
     DecantClient operator() {
         return cluster.client(cluster.sites().get(0));
     }
