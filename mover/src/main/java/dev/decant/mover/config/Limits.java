@@ -160,9 +160,8 @@ public interface Limits extends ProtocolLimits {
 
     // Plans and batches
 
-    /** For a plan. Each takes a small scan, on the server that clients are using. */
-    default int tablesMeasuredAtOnce() {
-        return 32;
+    /** For a plan. Those of one group share a call. */
+ default int tablesMeasuredAtOnce() { return 512;
     }
 
     /** Moves of one batch that are ordered and not yet promoted. */

@@ -49,7 +49,9 @@ import java.util.stream.Stream;
  * reached a copy which is not live, and purges the copies whose purge the replica missed.
  */
 public final class GroupTidier {
-    private static final int GROUPS_AT_ONCE = 32;
+    /** A dead replica holds its group's turn until its call times out, and some always are. */
+ private static final int GROUPS_AT_ONCE = 256;
+
     private static final int SHARDS_AT_ONCE = 4;
     private static final int PURGES_AT_ONCE = 32;
 
@@ -65,7 +67,15 @@ public final class GroupTidier {
         Map<Shard, Held> pending = new TreeMap<>();
     }
 
-    private record Purge(ReplicaId replica, Shard shard) {}
+    /**
+ * What one round has read of the catalog.
+ *
+ * @param open each table's latest open order
+ * @param sole the id of the one storage that a table's clients use, or empty. A table has shards on many replicas
+ */
+ private record Round(Map<String, OrderRank> open, Map<String, CompletableFuture<String>> sole) {}
+
+ private record Purge(ReplicaId replica, Shard shard) {}
 
     private final Ports ports;
     private final Settings settings;
@@ -117,13 +127,12 @@ public final class GroupTidier {
 
     private CompletableFuture<Void> round(Placement placement) {
         List<Throwable> failures = new ArrayList<>();
-        return latestOpenOrders()
-                .thenCompose(open -> Async.forEach(
+        return latestOpenOrders().thenApply(open -> new Round(open, new HashMap<>())).thenCompose(round -> Async.forEach(
                         placement.groups(),
                         GROUPS_AT_ONCE,
                         id -> copies.replicas()
                                 .group(id)
-                                .thenCompose(group -> group.isIn(settings.site()) ? tidy(group, open) : Async.done())
+                                .thenCompose(group -> group.isIn(settings.site()) ? tidy(group, round) : Async.done())
                                 .handle((tidied, failure) -> failure != null && failures.add(failure))))
                 .thenCompose(
                         all -> failures.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failures.get(0)));
@@ -139,14 +148,14 @@ public final class GroupTidier {
                                 (one, other) -> one.isAbove(other) ? one : other)));
     }
 
-    private CompletableFuture<Void> tidy(Group group, Map<String, OrderRank> open) {
+    private CompletableFuture<Void> tidy(Group group, Round round) {
         List<Holder> holders = group.candidatesIn(settings.site());
         Map<String, CompletableFuture<TableFacts>> loaded = new HashMap<>();
         Function<String, CompletableFuture<TableFacts>> facts = table -> loaded.computeIfAbsent(table, catalog::load);
         List<Throwable> failures = new ArrayList<>();
         return Async.map(
                         holders,
-                        holder -> tidy(holder, open, facts)
+                        holder -> tidy(holder, round, facts)
                                 .handle((tidied, failure) -> failure != null && failures.add(failure)))
                 .thenCompose(all -> {
                     failures.forEach(failure -> PeriodicTask.reportIfBug(ports, Group.nameOf(group.id()), failure));
@@ -165,7 +174,7 @@ public final class GroupTidier {
     }
 
     private CompletableFuture<Void> tidy(
-            Holder holder, Map<String, OrderRank> open, Function<String, CompletableFuture<TableFacts>> facts) {
+            Holder holder, Round round, Function<String, CompletableFuture<TableFacts>> facts) {
         Seen last = seenOf(holder);
         long now = ports.loop().nanos();
         int retiredSites = settings.retiredSites().size();
@@ -187,7 +196,7 @@ public final class GroupTidier {
                     boolean isWhole = first.voice().run() != run;
                     Map<Shard, Held> due = isWhole ? new TreeMap<>() : last.pending;
                     held.stream()
-                            .filter(it -> isWhole || mayBeOldCopy(it, open))
+                            .filter(it -> isWhole || mayBeOldCopy(it, round.open))
                             .forEach(it -> due.put(it.shard(), it));
                     last.hasRestarted |= first.voice().run() != last.run;
                     last.run = first.voice().run();
@@ -199,8 +208,7 @@ public final class GroupTidier {
                     return Async.forEach(
                                     List.copyOf(due.values()),
                                     SHARDS_AT_ONCE,
-                                    shard -> attend(holder, shard, facts)
-                                            .handle((isSettled, failure) -> failure != null
+                                    shard -> isAtRest(shard, round).thenCompose(isAtRest -> isAtRest ? CompletableFuture.completedFuture(true) : attend(holder, shard, facts)).handle((isSettled, failure) -> failure != null
                                                     ? failures.add(failure)
                                                     : isSettled && due.remove(shard.shard(), shard)))
                             .thenCompose(all -> failures.isEmpty()
@@ -232,7 +240,14 @@ public final class GroupTidier {
         return held.state() != ShardState.FILLED || (latest != null && !latest.made(idOnly(held)));
     }
 
-    /** Says whether nothing more is to be done until the shard's log grows. */
+    private CompletableFuture<Boolean> isAtRest(Held held, Round round) {
+ if (held.state() != ShardState.FILLED || held.table().isEmpty() || round.open.containsKey(held.table())) { return CompletableFuture.completedFuture(false); }
+ return round.sole.computeIfAbsent(held.table(), table -> catalog.load(table).thenApply(facts -> facts.current()
+   .filter(it -> it.storages(settings.sites()).size() == 1).flatMap(TableIncarnation::primary).map(Storage::id).orElse("")))
+   .thenApply(held.shard().storage()::equals);
+ }
+
+ /** Says whether nothing more is to be done until the shard's log grows. */
     private CompletableFuture<Boolean> attend(
             Holder holder, Held held, Function<String, CompletableFuture<TableFacts>> facts) {
         return copies.owners()

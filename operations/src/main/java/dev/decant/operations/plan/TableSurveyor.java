@@ -1,5 +1,9 @@
 package dev.decant.operations.plan;
 
+import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.port.Capacity;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.mover.catalog.TableSummary;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.capacity.StorageSizer;
@@ -27,12 +31,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Takes surveys: two small reads for each table. Whoever asks while one is under way gets that one. */
+/** Takes surveys. Whoever asks while one is under way gets that one. */
 public final class TableSurveyor {
     /** A survey is reused for this many times as long as it took, which bounds what a watching console can cost. */
     private static final int REUSE = 20;
 
-    /** An estimate of one copy's size, and the requests of all sites as {@link TableUsage} counts them. */
+    /** Among more tables than this, each is measured in only one of its groups. */
+ private static final int MOST_MEASURED_IN_FULL = 2048;
+
+ /** What a survey has found so far. */
+ private record Findings(TableUsage.Readings readings, boolean isRough, List<TableSurvey.Table> tables, Map<String, Integer> storages) {}
+
+ /** An estimate of one copy's size, and the requests of all sites as {@link TableUsage} counts them. */
     public record TableLoad(long bytes, double requestsPerSecond) {}
 
     private final Ports ports;
@@ -62,8 +72,7 @@ public final class TableSurveyor {
     public CompletableFuture<TableSurvey> fresh() {
         if (latest == null || latest.isDone()) {
             long began = ports.loop().nanos();
-            latest = usage.read()
-                    .thenCompose(readings -> take(readings, List.of()))
+            latest = tablesAtRest().thenCompose(atRest -> take(atRest, List.of()))
                     .thenApply(survey -> {
                         goodUntil = began + REUSE * (ports.loop().nanos() - began);
                         return survey;
@@ -72,15 +81,16 @@ public final class TableSurveyor {
         return latest;
     }
 
-    /** One that begins now, and counts every order that any site has taken. Needs every site. */
+    /** One that begins now, and goes by the facts alone. */
+ CompletableFuture<TableSurvey> exact() { return take(Map.of(), List.of()); }
+
+ /** The same, and it counts every order that any site has taken. Needs every site. */
     CompletableFuture<TableSurvey> ofEverySite() {
         return MetadataReads.all(
                         (from, limit) -> ports.metadata().settle(CatalogIndexes.OPEN_ORDERS, from, limit),
                         settings.limits().partitionPageLines())
                 .thenCompose(open -> Async.forEach(open, settings.limits().tablesMeasuredAtOnce(), this::fetch)
-                        .thenCompose(fetched -> usage.read())
-                        .thenCompose(readings -> take(
-                                readings,
+                        .thenCompose(fetched -> take(Map.of(),
                                 open.stream()
                                         .map(CatalogIndexes::tableOfOpenOrder)
                                         .toList())));
@@ -105,61 +115,70 @@ public final class TableSurveyor {
                 .thenCombine(usage.rates(), (bytes, rates) -> new TableLoad(bytes, rates.getOrDefault(table, 0.0)));
     }
 
-    /** @param further tables that this site's directory may lack */
-    private CompletableFuture<TableSurvey> take(TableUsage.Readings readings, List<String> further) {
-        List<TableSurvey.Table> tables = new ArrayList<>();
-        Map<String, Integer> storages = new HashMap<>();
-        return MetadataReads.all(
-                        ports, CatalogIndexes.DIRECTORY, settings.limits().partitionPageLines())
-                .thenCompose(names -> Async.forEach(
-                        Stream.concat(names.stream().map(MetadataRow::key), further.stream())
-                                .distinct()
-                                .toList(),
-                        settings.limits().tablesMeasuredAtOnce(),
-                        name -> catalog.load(name).thenCompose(facts -> {
-                            unpurged(facts).forEach(it -> storages.merge(it.placement(), 1, Integer::sum));
-                            return facts.current()
-                                    .filter(incarnation -> incarnation.primary().isPresent())
-                                    .map(incarnation ->
-                                            measure(name, incarnation, readings).thenAccept(tables::add))
-                                    .orElse(Async.done());
-                        })))
-                .thenCompose(measured -> sizer.disks())
-                .thenApply(
-                        disks -> new TableSurvey(tables, settings.placements().all(), disks, storages));
+    /** The open orders come first, as a table's summary is written before its order leaves those. */
+    private CompletableFuture<Map<String, MetadataRow>> tablesAtRest() {
+        return all(CatalogIndexes.OPEN_ORDERS).thenCompose(open -> all(TableSummary.PARTITION).thenApply(rows -> {
+            Map<String, MetadataRow> atRest = new HashMap<>();
+            rows.forEach(row -> atRest.put(row.key(), row));
+            open.forEach(order -> atRest.remove(CatalogIndexes.tableOfOpenOrder(order)));
+            return atRest;
+        }));
     }
 
-    private List<Storage> unpurged(TableFacts facts) {
-        return facts.driven().stream()
+    private CompletableFuture<List<MetadataRow>> all(MetadataPartition partition) {
+        return MetadataReads.all(ports, partition, settings.limits().partitionPageLines());
+    }
+
+    /** @param further tables that this site's directory may lack */
+    private CompletableFuture<TableSurvey> take(Map<String, MetadataRow> atRest, List<String> further) {
+        CompletableFuture<Map<String, Capacity.Disk>> disks = sizer.disks();
+        CompletableFuture<TableUsage.Readings> used = usage.read();
+        return all(CatalogIndexes.DIRECTORY).thenCompose(listed -> used.thenCompose(readings -> {
+            List<String> names = Stream.concat(listed.stream().map(MetadataRow::key), further.stream()).distinct().toList();
+            Findings found = new Findings(readings, names.size() > MOST_MEASURED_IN_FULL, new ArrayList<>(), new HashMap<>());
+            return Async.forEach(names, settings.limits().tablesMeasuredAtOnce(), name -> Optional.ofNullable(atRest.get(name))
+                            .map(TableSummary::of)
+                            .filter(it -> it.only().isPresent())
+                            .map(it -> add(found, name, it))
+                            .orElseGet(() -> catalog.load(name).thenCompose(facts -> add(found, facts))))
+                    .thenCombine(disks, (measured, known) -> new TableSurvey(found.tables, settings.placements().all(), known, found.storages));
+        }));
+    }
+
+    private CompletableFuture<Void> add(Findings found, String name, TableSummary summary) {
+        Storage only = summary.only().orElseThrow();
+        found.storages.merge(only.placement(), 1, Integer::sum);
+        return measure(found, TableRef.of(name, summary.rank().incarnation()), only, Optional.empty(), summary.orderedMicros());
+    }
+
+    private CompletableFuture<Void> add(Findings found, TableFacts facts) {
+        facts.driven().stream()
                 .flatMap(incarnation -> incarnation.storages(settings.sites()).stream())
-                .toList();
+                .forEach(it -> found.storages.merge(it.placement(), 1, Integer::sum));
+        TableIncarnation incarnation = facts.current().filter(it -> it.primary().isPresent()).orElse(null);
+        if (incarnation == null) {
+            return Async.done();
+        }
+        Storage primary = incarnation.primary().orElseThrow();
+        OrderState top = incarnation.top();
+        return measure(
+                found,
+                TableRef.of(facts.table(), incarnation.number()),
+                primary,
+                top.reached(Step.PROMOTED) ? Optional.empty() : Optional.of(top.order().target().orElse(primary).placement()),
+                incarnation.orders().get(incarnation.orders().size() - 1).order().origin().micros());
     }
 
     /** A table with no use on record has been idle since its oldest known order. */
-    private CompletableFuture<TableSurvey.Table> measure(
-            String name, TableIncarnation incarnation, TableUsage.Readings readings) {
-        Storage primary = incarnation.primary().orElseThrow();
-        long ordered = incarnation
-                .orders()
-                .get(incarnation.orders().size() - 1)
-                .order()
-                .origin()
-                .micros();
-        long idle = ports.loop().wallMicros() - readings.lastUsedMicros().getOrDefault(name, ordered);
-        return sizer.size(primary)
-                .thenApply(bytes -> new TableSurvey.Table(
-                        TableRef.of(name, incarnation.number()),
+    private CompletableFuture<Void> measure(Findings found, TableRef table, Storage primary, Optional<String> movingTo, long orderedMicros) {
+        long idle = ports.loop().wallMicros() - found.readings.lastUsedMicros().getOrDefault(table.name(), orderedMicros);
+        return (found.isRough ? ports.capacity().roughSize(primary) : sizer.size(primary))
+                .thenAccept(bytes -> found.tables.add(new TableSurvey.Table(
+                        table,
                         primary,
-                        incarnation.top().reached(Step.PROMOTED)
-                                ? Optional.empty()
-                                : Optional.of(incarnation
-                                        .top()
-                                        .order()
-                                        .target()
-                                        .orElse(primary)
-                                        .placement()),
+                        movingTo,
                         bytes,
-                        readings.requestsPerSecond().getOrDefault(name, 0.0),
-                        Duration.of(Math.max(0, idle), ChronoUnit.MICROS)));
+                        found.readings.requestsPerSecond().getOrDefault(table.name(), 0.0),
+                        Duration.of(Math.max(0, idle), ChronoUnit.MICROS))));
     }
 }
