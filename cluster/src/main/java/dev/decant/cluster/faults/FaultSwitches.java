@@ -93,7 +93,11 @@ public final class FaultSwitches {
 
     /** Ends every cut, isolation and lag. */
     public void heal() {
-        for (int tier = 0; tier < LoopbackAddresses.TIERS; tier++) { for (int slot = CUT; slot < SKEW; slot++) { set(tier * SLOTS + slot, 0); } }
+        for (int tier = 0; tier < LoopbackAddresses.TIERS; tier++) {
+            for (int slot = CUT; slot < SKEW; slot++) {
+                set(tier * SLOTS + slot, 0);
+            }
+        }
     }
 
     public void skew(int process, Duration offset) {
@@ -113,9 +117,11 @@ public final class FaultSwitches {
     }
 
     /** The first tier lies as in earlier releases, whose processes share this file during an upgrade. */
- private static int slotOf(int kind, int process) { return process / LoopbackAddresses.PER_TIER * SLOTS + kind + process % LoopbackAddresses.PER_TIER; }
+    private static int slotOf(int kind, int process) {
+        return process / LoopbackAddresses.PER_TIER * SLOTS + kind + process % LoopbackAddresses.PER_TIER;
+    }
 
- private static int pair(int fromSite, int toSite) {
+    private static int pair(int fromSite, int toSite) {
         return fromSite * LoopbackAddresses.MAX_SITES + toSite;
     }
 

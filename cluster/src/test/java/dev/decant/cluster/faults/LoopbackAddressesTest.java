@@ -1,13 +1,13 @@
 package dev.decant.cluster.faults;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.HashSet;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -30,7 +30,8 @@ class LoopbackAddressesTest {
         for (int site = 0; site < LoopbackAddresses.MAX_SITES; site++) {
             for (int index = 0; index < LoopbackAddresses.MAX_PER_SITE; index++) {
                 String address = addresses.of(site, index);
-                assertThat(LoopbackAddresses.site(InetAddress.getByName(address))).isEqualTo(site);
+                assertThat(LoopbackAddresses.site(InetAddress.getByName(address)))
+                        .isEqualTo(site);
                 assertThat(numbers.add(LoopbackAddresses.process(address))).isTrue();
             }
         }

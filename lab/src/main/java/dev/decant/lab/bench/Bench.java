@@ -6,5 +6,13 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Measure Decant on a local cluster of its own.",
-        subcommands = {MoveBench.class, IdleBench.class, WearBench.class, RequestsBench.class, YcsbBench.class, SizeBench.class, NodeBench.class})
+        subcommands = {
+            MoveBench.class,
+            IdleBench.class,
+            WearBench.class,
+            RequestsBench.class,
+            YcsbBench.class,
+            SizeBench.class,
+            NodeBench.class
+        })
 public final class Bench {}

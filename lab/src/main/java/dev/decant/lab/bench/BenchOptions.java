@@ -31,7 +31,9 @@ final class BenchOptions {
     @Option(names = "--separate-rings", description = "Give each placement a ring of its own.")
     boolean separateRings;
 
-    @Option(names = "--rate", description = "Requests a second, or 0 for half of the capacity. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rate",
+            description = "Requests a second, or 0 for half of the capacity. Default: ${DEFAULT-VALUE}.")
     int rate;
 
     @Option(names = "--warm-up", description = "Seconds of load before anything counts. Default: ${DEFAULT-VALUE}.")
@@ -48,12 +50,16 @@ final class BenchOptions {
     boolean json;
 
     /** With other defaults. */
- static BenchOptions of(int sites, int nodes, int servers, int rate) {
- BenchOptions options = new BenchOptions();
- options.sites = sites; options.nodes = nodes; options.servers = servers; options.rate = rate;
- return options; }
+    static BenchOptions of(int sites, int nodes, int servers, int rate) {
+        BenchOptions options = new BenchOptions();
+        options.sites = sites;
+        options.nodes = nodes;
+        options.servers = servers;
+        options.rate = rate;
+        return options;
+    }
 
- ClusterShape shape() {
+    ClusterShape shape() {
         return new ClusterShape()
                 .sites(sites)
                 .movers(movers)

@@ -75,11 +75,11 @@ final class NodeBench implements Callable<Integer> {
     public Integer call() throws IOException {
         List<Figures> runs = new ArrayList<>();
         for (double part : parts) {
-            List<Table> tables = new ArrayList<>(Workload.alike(
-                    "t", SizeBench.partOf(shards, part), (int) Math.ceil(megabytes * 1e6 / Workload.BYTES_PER_DOC / shards)));
+            List<Table> tables = new ArrayList<>(Workload.alike("t", SizeBench.partOf(shards, part), (int)
+                    Math.ceil(megabytes * 1e6 / Workload.BYTES_PER_DOC / shards)));
             report.result("%,d shards with %,.0f MB", tables.size(), megabytes * part);
             tables.add(INGESTED);
-            try (Testbed bed = new Testbed(setup,  tables, report)) {
+            try (Testbed bed = new Testbed(setup, tables, report)) {
                 report.timed("creating them", bed.load()::createTables);
                 report.timed("filling them", bed::preloadUnrecorded);
                 bed.quiesce();
@@ -94,7 +94,8 @@ final class NodeBench implements Callable<Integer> {
 
     private Figures measure(Testbed bed) {
         LocalCluster cluster = bed.cluster();
-        LongSummaryStatistics files = sizes(Path.of(requireNonNull(node(cluster).get(0).dataDir())).toFile())
+        LongSummaryStatistics files = sizes(
+                        Path.of(requireNonNull(node(cluster).get(0).dataDir())).toFile())
                 .summaryStatistics();
         report.result("%,d files with %,.0f MB", files.getCount(), files.getSum() / 1e6);
         Footprint idle = footprint("idle", cluster);
@@ -134,10 +135,10 @@ final class NodeBench implements Callable<Integer> {
 
     private static void ingest(Testbed bed) {
         var moves = bed.operator().moves();
-        String id = moves.start(INGESTED.name(), MoveRequest.to("hot", 2)).execute().id();
+        String id =
+                moves.start(INGESTED.name(), MoveRequest.to("hot", 2)).execute().id();
         if (!RetryingCalls.await(
-                PATIENCE,
-                () -> moves.get(INGESTED.name(), id).execute().state().hasReached(Move.State.PROMOTED))) {
+                PATIENCE, () -> moves.get(INGESTED.name(), id).execute().state().hasReached(Move.State.PROMOTED))) {
             throw new IllegalStateException("move " + id + " is stuck");
         }
     }

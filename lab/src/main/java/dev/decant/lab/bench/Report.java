@@ -21,16 +21,23 @@ final class Report {
     }
 
     /** Gives the seconds that it took. */
- double timed(String what, Runnable work) {
- double seconds = seconds(work);
- result("%s took %.1f s", what, seconds);
- return seconds; }
+    double timed(String what, Runnable work) {
+        double seconds = seconds(work);
+        result("%s took %.1f s", what, seconds);
+        return seconds;
+    }
 
- static double seconds(Runnable work) { long start = System.nanoTime(); work.run(); return secondsSince(start); }
+    static double seconds(Runnable work) {
+        long start = System.nanoTime();
+        work.run();
+        return secondsSince(start);
+    }
 
- static double secondsSince(long nanos) { return round((System.nanoTime() - nanos) / 1e9); }
+    static double secondsSince(long nanos) {
+        return round((System.nanoTime() - nanos) / 1e9);
+    }
 
- void json(Object figures) {
+    void json(Object figures) {
         System.out.println(JSON.valueToTree(figures));
     }
 

@@ -94,7 +94,9 @@ final class SizeBench implements Callable<Integer> {
             var shape = setup.shape()
                     .nodes(Math.max(Math.min(setup.nodes, Group.FULL_SEATS), partOf(setup.nodes, part)))
                     .servers(partOf(setup.servers, part));
-            report.result("%,d tables, on %s", all.size(), String.join(" ", shape.toArguments().subList(0, 4)));
+            report.result(
+                    "%,d tables, on %s",
+                    all.size(), String.join(" ", shape.toArguments().subList(0, 4)));
             try (Testbed bed = new Testbed(setup, shape, all, report)) {
                 runs.add(measure(bed, all.subList(0, moving), setup.rate * part));
             }

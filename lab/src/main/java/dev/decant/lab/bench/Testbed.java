@@ -1,8 +1,8 @@
 package dev.decant.lab.bench;
 
-import dev.decant.cluster.ClusterShape;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess;
+import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.check.Checker;
 import dev.decant.lab.check.Verdict;
@@ -37,9 +37,11 @@ final class Testbed implements AutoCloseable {
     private Traffic traffic;
     private UsageMeter meter;
 
-    Testbed(BenchOptions setup, List<Table> tables, Report report) throws IOException { this(setup, setup.shape(), tables, report); }
+    Testbed(BenchOptions setup, List<Table> tables, Report report) throws IOException {
+        this(setup, setup.shape(), tables, report);
+    }
 
- @SuppressWarnings("NullAway.Init") // traffic and its meter start later
+    @SuppressWarnings("NullAway.Init") // traffic and its meter start later
     Testbed(BenchOptions setup, ClusterShape shape, List<Table> tables, Report report) throws IOException {
         this.setup = setup;
         this.report = report;
@@ -62,13 +64,13 @@ final class Testbed implements AutoCloseable {
     }
 
     /** Starts the record anew afterwards, as that of so many documents would not fit in memory. */
- void preloadUnrecorded() {
- Preload.run(cluster, load);
- load.close();
- load = new Load(TargetServers.read(dir.resolve("cluster.json")), load.tables(), dir.resolve("history"), true);
- }
+    void preloadUnrecorded() {
+        Preload.run(cluster, load);
+        load.close();
+        load = new Load(TargetServers.read(dir.resolve("cluster.json")), load.tables(), dir.resolve("history"), true);
+    }
 
- /** A client in the first site. */
+    /** A client in the first site. */
     DecantClient operator() {
         return cluster.client(cluster.sites().get(0));
     }

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 /** A mover's share of keeping the {@link AgreementBoard} up to date. Each flow has its own rounds, so a lost site holds up no other. */
 public final class AgreementRounds {
     /** Each takes a round trip between sites, and a placement may have thousands. */
- private static final int GROUPS_AT_ONCE = 512;
+    private static final int GROUPS_AT_ONCE = 512;
 
     private final Ports ports;
     private final Settings settings;

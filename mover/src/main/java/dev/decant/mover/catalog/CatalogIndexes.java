@@ -72,7 +72,8 @@ public final class CatalogIndexes {
                 finished.isDeleted() && facts.incarnations().stream().allMatch(it -> it.isGoneFrom(sites))
                         ? metadata.erase(DIRECTORY, table, table, Math.max(latest, finished.number()))
                         : Async.done();
-        return CompletableFuture.allOf(unlisted, TableSummary.record(metadata, table, finished, sites)).thenCompose(erased -> close(table, finished.orders()));
+        return CompletableFuture.allOf(unlisted, TableSummary.record(metadata, table, finished, sites))
+                .thenCompose(erased -> close(table, finished.orders()));
     }
 
     /** Takes orders that will never be driven again off the index of open orders. */

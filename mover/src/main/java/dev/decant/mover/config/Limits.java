@@ -161,7 +161,8 @@ public interface Limits extends ProtocolLimits {
     // Plans and batches
 
     /** For a plan. Those of one group share a call. */
- default int tablesMeasuredAtOnce() { return 512;
+    default int tablesMeasuredAtOnce() {
+        return 512;
     }
 
     /** Moves of one batch that are ordered and not yet promoted. */

@@ -52,13 +52,16 @@ public final class GroupCapacity implements Capacity {
     }
 
     @Override
- public CompletableFuture<Long> roughSize(Storage storage) {
- if (storage.runs().isEmpty()) { return size(storage); }
- Shard first = Shard.of(storage, 0);
- return sizes.join(first.group(), first).thenApply(all -> (long) (all.getOrDefault(first, 0L) / first.range().fraction()));
- }
+    public CompletableFuture<Long> roughSize(Storage storage) {
+        if (storage.runs().isEmpty()) {
+            return size(storage);
+        }
+        Shard first = Shard.of(storage, 0);
+        return sizes.join(first.group(), first).thenApply(all ->
+                (long) (all.getOrDefault(first, 0L) / first.range().fraction()));
+    }
 
- private CompletableFuture<Map<Shard, Long>> sizesOf(long group, List<Shard> shards) {
+    private CompletableFuture<Map<Shard, Long>> sizesOf(long group, List<Shard> shards) {
         return store.quorums()
                 .askAll(group, site, TransferCalls.SIZES, new ReplicaCalls.AskMarks(shards))
                 .thenApply(quorum -> {
@@ -78,7 +81,8 @@ public final class GroupCapacity implements Capacity {
                 policy.shareStamp(), policy.sharePercent(), policy.holdStamp(), policy.holdMillis());
         List<NodeLoad> loads = new ArrayList<>();
         return store.directory()
-                .nodes(store.metadata()::poll).thenCompose(nodes -> askEach(
+                .nodes(store.metadata()::poll)
+                .thenCompose(nodes -> askEach(
                         nodes,
                         TransferCalls.POLICY,
                         told,

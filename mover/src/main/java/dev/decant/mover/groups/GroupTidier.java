@@ -50,7 +50,7 @@ import java.util.stream.Stream;
  */
 public final class GroupTidier {
     /** A dead replica holds its group's turn until its call times out, and some always are. */
- private static final int GROUPS_AT_ONCE = 256;
+    private static final int GROUPS_AT_ONCE = 256;
 
     private static final int SHARDS_AT_ONCE = 4;
     private static final int PURGES_AT_ONCE = 32;
@@ -68,14 +68,14 @@ public final class GroupTidier {
     }
 
     /**
- * What one round has read of the catalog.
- *
- * @param open each table's latest open order
- * @param sole the id of the one storage that a table's clients use, or empty. A table has shards on many replicas
- */
- private record Round(Map<String, OrderRank> open, Map<String, CompletableFuture<String>> sole) {}
+     * What one round has read of the catalog.
+     *
+     * @param open each table's latest open order
+     * @param sole the id of the one storage that a table's clients use, or empty. A table has shards on many replicas
+     */
+    private record Round(Map<String, OrderRank> open, Map<String, CompletableFuture<String>> sole) {}
 
- private record Purge(ReplicaId replica, Shard shard) {}
+    private record Purge(ReplicaId replica, Shard shard) {}
 
     private final Ports ports;
     private final Settings settings;
@@ -127,7 +127,9 @@ public final class GroupTidier {
 
     private CompletableFuture<Void> round(Placement placement) {
         List<Throwable> failures = new ArrayList<>();
-        return latestOpenOrders().thenApply(open -> new Round(open, new HashMap<>())).thenCompose(round -> Async.forEach(
+        return latestOpenOrders()
+                .thenApply(open -> new Round(open, new HashMap<>()))
+                .thenCompose(round -> Async.forEach(
                         placement.groups(),
                         GROUPS_AT_ONCE,
                         id -> copies.replicas()
@@ -208,7 +210,11 @@ public final class GroupTidier {
                     return Async.forEach(
                                     List.copyOf(due.values()),
                                     SHARDS_AT_ONCE,
-                                    shard -> isAtRest(shard, round).thenCompose(isAtRest -> isAtRest ? CompletableFuture.completedFuture(true) : attend(holder, shard, facts)).handle((isSettled, failure) -> failure != null
+                                    shard -> isAtRest(shard, round)
+                                            .thenCompose(isAtRest -> isAtRest
+                                                    ? CompletableFuture.completedFuture(true)
+                                                    : attend(holder, shard, facts))
+                                            .handle((isSettled, failure) -> failure != null
                                                     ? failures.add(failure)
                                                     : isSettled && due.remove(shard.shard(), shard)))
                             .thenCompose(all -> failures.isEmpty()
@@ -241,13 +247,23 @@ public final class GroupTidier {
     }
 
     private CompletableFuture<Boolean> isAtRest(Held held, Round round) {
- if (held.state() != ShardState.FILLED || held.table().isEmpty() || round.open.containsKey(held.table())) { return CompletableFuture.completedFuture(false); }
- return round.sole.computeIfAbsent(held.table(), table -> catalog.load(table).thenApply(facts -> facts.current()
-   .filter(it -> it.storages(settings.sites()).size() == 1).flatMap(TableIncarnation::primary).map(Storage::id).orElse("")))
-   .thenApply(held.shard().storage()::equals);
- }
+        if (held.state() != ShardState.FILLED || held.table().isEmpty() || round.open.containsKey(held.table())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return round.sole
+                .computeIfAbsent(
+                        held.table(),
+                        table -> catalog.load(table)
+                                .thenApply(facts -> facts.current()
+                                        .filter(it ->
+                                                it.storages(settings.sites()).size() == 1)
+                                        .flatMap(TableIncarnation::primary)
+                                        .map(Storage::id)
+                                        .orElse("")))
+                .thenApply(held.shard().storage()::equals);
+    }
 
- /** Says whether nothing more is to be done until the shard's log grows. */
+    /** Says whether nothing more is to be done until the shard's log grows. */
     private CompletableFuture<Boolean> attend(
             Holder holder, Held held, Function<String, CompletableFuture<TableFacts>> facts) {
         return copies.owners()

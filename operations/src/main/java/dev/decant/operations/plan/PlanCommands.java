@@ -50,7 +50,8 @@ public record PlanCommands(
         if (meant.isEmpty()) {
             throw new RequestRefused(RequestRefused.Kind.NOT_FOUND, "placement-not-found", placements.choices());
         }
-        return surveyor.exact().thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, "")))
+        return surveyor.exact()
+                .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, "")))
                 .thenCompose(empty -> placements.close(name))
                 .thenCompose(closed -> surveyor.ofEverySite())
                 .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, " is closed now, but")))

@@ -1,20 +1,20 @@
 package dev.decant.operations.plan;
 
-import dev.decant.protocol.catalog.OrderState;
-import dev.decant.protocol.port.Capacity;
-import dev.decant.protocol.port.MetadataPartition;
-import dev.decant.mover.catalog.TableSummary;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.catalog.TableSummary;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Capacity;
+import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
@@ -37,12 +37,16 @@ public final class TableSurveyor {
     private static final int REUSE = 20;
 
     /** Among more tables than this, each is measured in only one of its groups. */
- private static final int MOST_MEASURED_IN_FULL = 2048;
+    private static final int MOST_MEASURED_IN_FULL = 2048;
 
- /** What a survey has found so far. */
- private record Findings(TableUsage.Readings readings, boolean isRough, List<TableSurvey.Table> tables, Map<String, Integer> storages) {}
+    /** What a survey has found so far. */
+    private record Findings(
+            TableUsage.Readings readings,
+            boolean isRough,
+            List<TableSurvey.Table> tables,
+            Map<String, Integer> storages) {}
 
- /** An estimate of one copy's size, and the requests of all sites as {@link TableUsage} counts them. */
+    /** An estimate of one copy's size, and the requests of all sites as {@link TableUsage} counts them. */
     public record TableLoad(long bytes, double requestsPerSecond) {}
 
     private final Ports ports;
@@ -72,7 +76,8 @@ public final class TableSurveyor {
     public CompletableFuture<TableSurvey> fresh() {
         if (latest == null || latest.isDone()) {
             long began = ports.loop().nanos();
-            latest = tablesAtRest().thenCompose(atRest -> take(atRest, List.of()))
+            latest = tablesAtRest()
+                    .thenCompose(atRest -> take(atRest, List.of()))
                     .thenApply(survey -> {
                         goodUntil = began + REUSE * (ports.loop().nanos() - began);
                         return survey;
@@ -82,15 +87,18 @@ public final class TableSurveyor {
     }
 
     /** One that begins now, and goes by the facts alone. */
- CompletableFuture<TableSurvey> exact() { return take(Map.of(), List.of()); }
+    CompletableFuture<TableSurvey> exact() {
+        return take(Map.of(), List.of());
+    }
 
- /** The same, and it counts every order that any site has taken. Needs every site. */
+    /** The same, and it counts every order that any site has taken. Needs every site. */
     CompletableFuture<TableSurvey> ofEverySite() {
         return MetadataReads.all(
                         (from, limit) -> ports.metadata().settle(CatalogIndexes.OPEN_ORDERS, from, limit),
                         settings.limits().partitionPageLines())
                 .thenCompose(open -> Async.forEach(open, settings.limits().tablesMeasuredAtOnce(), this::fetch)
-                        .thenCompose(fetched -> take(Map.of(),
+                        .thenCompose(fetched -> take(
+                                Map.of(),
                                 open.stream()
                                         .map(CatalogIndexes::tableOfOpenOrder)
                                         .toList())));
@@ -117,12 +125,13 @@ public final class TableSurveyor {
 
     /** The open orders come first, as a table's summary is written before its order leaves those. */
     private CompletableFuture<Map<String, MetadataRow>> tablesAtRest() {
-        return all(CatalogIndexes.OPEN_ORDERS).thenCompose(open -> all(TableSummary.PARTITION).thenApply(rows -> {
-            Map<String, MetadataRow> atRest = new HashMap<>();
-            rows.forEach(row -> atRest.put(row.key(), row));
-            open.forEach(order -> atRest.remove(CatalogIndexes.tableOfOpenOrder(order)));
-            return atRest;
-        }));
+        return all(CatalogIndexes.OPEN_ORDERS)
+                .thenCompose(open -> all(TableSummary.PARTITION).thenApply(rows -> {
+                    Map<String, MetadataRow> atRest = new HashMap<>();
+                    rows.forEach(row -> atRest.put(row.key(), row));
+                    open.forEach(order -> atRest.remove(CatalogIndexes.tableOfOpenOrder(order)));
+                    return atRest;
+                }));
     }
 
     private CompletableFuture<List<MetadataRow>> all(MetadataPartition partition) {
@@ -133,29 +142,46 @@ public final class TableSurveyor {
     private CompletableFuture<TableSurvey> take(Map<String, MetadataRow> atRest, List<String> further) {
         CompletableFuture<Map<String, Capacity.Disk>> disks = sizer.disks();
         CompletableFuture<TableUsage.Readings> used = usage.read();
-        return all(CatalogIndexes.DIRECTORY).thenCompose(listed -> used.thenCompose(readings -> {
-            List<String> names = Stream.concat(listed.stream().map(MetadataRow::key), further.stream()).distinct().toList();
-            Findings found = new Findings(readings, names.size() > MOST_MEASURED_IN_FULL, new ArrayList<>(), new HashMap<>());
-            return Async.forEach(names, settings.limits().tablesMeasuredAtOnce(), name -> Optional.ofNullable(atRest.get(name))
-                            .map(TableSummary::of)
-                            .filter(it -> it.only().isPresent())
-                            .map(it -> add(found, name, it))
-                            .orElseGet(() -> catalog.load(name).thenCompose(facts -> add(found, facts))))
-                    .thenCombine(disks, (measured, known) -> new TableSurvey(found.tables, settings.placements().all(), known, found.storages));
-        }));
+        return all(CatalogIndexes.DIRECTORY)
+                .thenCompose(listed -> used.thenCompose(readings -> {
+                    List<String> names = Stream.concat(listed.stream().map(MetadataRow::key), further.stream())
+                            .distinct()
+                            .toList();
+                    Findings found = new Findings(
+                            readings, names.size() > MOST_MEASURED_IN_FULL, new ArrayList<>(), new HashMap<>());
+                    return Async.forEach(
+                                    names,
+                                    settings.limits().tablesMeasuredAtOnce(),
+                                    name -> Optional.ofNullable(atRest.get(name))
+                                            .map(TableSummary::of)
+                                            .filter(it -> it.only().isPresent())
+                                            .map(it -> add(found, name, it))
+                                            .orElseGet(
+                                                    () -> catalog.load(name).thenCompose(facts -> add(found, facts))))
+                            .thenCombine(
+                                    disks,
+                                    (measured, known) -> new TableSurvey(
+                                            found.tables, settings.placements().all(), known, found.storages));
+                }));
     }
 
     private CompletableFuture<Void> add(Findings found, String name, TableSummary summary) {
         Storage only = summary.only().orElseThrow();
         found.storages.merge(only.placement(), 1, Integer::sum);
-        return measure(found, TableRef.of(name, summary.rank().incarnation()), only, Optional.empty(), summary.orderedMicros());
+        return measure(
+                found,
+                TableRef.of(name, summary.rank().incarnation()),
+                only,
+                Optional.empty(),
+                summary.orderedMicros());
     }
 
     private CompletableFuture<Void> add(Findings found, TableFacts facts) {
         facts.driven().stream()
                 .flatMap(incarnation -> incarnation.storages(settings.sites()).stream())
                 .forEach(it -> found.storages.merge(it.placement(), 1, Integer::sum));
-        TableIncarnation incarnation = facts.current().filter(it -> it.primary().isPresent()).orElse(null);
+        TableIncarnation incarnation =
+                facts.current().filter(it -> it.primary().isPresent()).orElse(null);
         if (incarnation == null) {
             return Async.done();
         }
@@ -165,13 +191,22 @@ public final class TableSurveyor {
                 found,
                 TableRef.of(facts.table(), incarnation.number()),
                 primary,
-                top.reached(Step.PROMOTED) ? Optional.empty() : Optional.of(top.order().target().orElse(primary).placement()),
-                incarnation.orders().get(incarnation.orders().size() - 1).order().origin().micros());
+                top.reached(Step.PROMOTED)
+                        ? Optional.empty()
+                        : Optional.of(top.order().target().orElse(primary).placement()),
+                incarnation
+                        .orders()
+                        .get(incarnation.orders().size() - 1)
+                        .order()
+                        .origin()
+                        .micros());
     }
 
     /** A table with no use on record has been idle since its oldest known order. */
-    private CompletableFuture<Void> measure(Findings found, TableRef table, Storage primary, Optional<String> movingTo, long orderedMicros) {
-        long idle = ports.loop().wallMicros() - found.readings.lastUsedMicros().getOrDefault(table.name(), orderedMicros);
+    private CompletableFuture<Void> measure(
+            Findings found, TableRef table, Storage primary, Optional<String> movingTo, long orderedMicros) {
+        long idle =
+                ports.loop().wallMicros() - found.readings.lastUsedMicros().getOrDefault(table.name(), orderedMicros);
         return (found.isRough ? ports.capacity().roughSize(primary) : sizer.size(primary))
                 .thenAccept(bytes -> found.tables.add(new TableSurvey.Table(
                         table,

@@ -1,10 +1,10 @@
 package dev.decant.operations.plan;
 
-import dev.decant.protocol.support.Async;
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.HashMap;
@@ -71,23 +71,29 @@ public final class TableUsage {
                 .map(use -> new MetadataRow(use.getKey(), use.getValue(), NOTHING))
                 .toList();
         long cycleMicros = limits.usagePeriod().toNanos() / 1000 * (unpublished.size() / LAST_USES);
- return Async.map(lines, line -> isNews(line, cycleMicros).thenApply(is -> is ? List.of(line) : List.<MetadataRow>of()))
-   .thenApply(each -> each.stream().flatMap(List::stream).toList())
-   .thenCompose(news -> news.isEmpty() ? Async.done() : ports.metadata().write(LAST_USED, news))
-   .thenRun(() -> lines.forEach(it -> unpublished.remove(it.key())));
- }
+        return Async.map(
+                        lines,
+                        line -> isNews(line, cycleMicros).thenApply(is -> is ? List.of(line) : List.<MetadataRow>of()))
+                .thenApply(each -> each.stream().flatMap(List::stream).toList())
+                .thenCompose(
+                        news -> news.isEmpty() ? Async.done() : ports.metadata().write(LAST_USED, news))
+                .thenRun(() -> lines.forEach(it -> unpublished.remove(it.key())));
+    }
 
- /**
- * A write goes to every site, and hundreds of servers use the same tables.
- *
- * @param cycleMicros how long this server takes to get through all that it has to publish, by which its times are late anyway
- */
- private CompletableFuture<Boolean> isNews(MetadataRow use, long cycleMicros) {
- return cycleMicros == 0 ? CompletableFuture.completedFuture(true) : MetadataReads.line(ports, LAST_USED, use.key())
-   .thenApply(stored -> stored.filter(it -> it.stamp() > use.stamp() - cycleMicros).isEmpty());
- }
+    /**
+     * A write goes to every site, and hundreds of servers use the same tables.
+     *
+     * @param cycleMicros how long this server takes to get through all that it has to publish, by which its times are late anyway
+     */
+    private CompletableFuture<Boolean> isNews(MetadataRow use, long cycleMicros) {
+        return cycleMicros == 0
+                ? CompletableFuture.completedFuture(true)
+                : MetadataReads.line(ports, LAST_USED, use.key())
+                        .thenApply(stored -> stored.filter(it -> it.stamp() > use.stamp() - cycleMicros)
+                                .isEmpty());
+    }
 
- CompletableFuture<Readings> read() {
+    CompletableFuture<Readings> read() {
         return rates().thenCompose(rates -> MetadataReads.all(ports, LAST_USED, limits.partitionPageLines())
                 .thenApply(uses -> {
                     Readings readings = new Readings(rates, new HashMap<>());
