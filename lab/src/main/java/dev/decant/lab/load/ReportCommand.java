@@ -31,8 +31,10 @@ public final class ReportCommand implements Callable<Integer> {
     @Option(names = "--site", description = "Only this site's clients.")
     private @Nullable String site;
 
-    @Override
-    public Integer call() throws IOException, DataFormatException {
+    @Option(names = "--sum", paramLabel = "FILE", description = "Also write their sum there, as one window.")
+ private @Nullable Path sum;
+
+ @Override public Integer call() throws IOException, DataFormatException {
         Map<Long, Stats> windows = new TreeMap<>();
         for (Path file : files) {
             for (String line : Files.readAllLines(file)) {
@@ -48,6 +50,7 @@ public final class ReportCommand implements Callable<Integer> {
         windows.forEach((end, stats) -> System.out.println(Instant.ofEpochSecond(end) + " " + stats));
         Stats total = windows.values().stream().reduce(new Stats(), Stats::plus);
         System.out.printf("all: %s; p99 of all %.1f%n", total, total.millisAt(99));
-        return 0;
+        if (sum != null) { Files.writeString(sum, StatsWindow.of(Instant.now().getEpochSecond(), total).line() + "\n"); }
+ return 0;
     }
 }

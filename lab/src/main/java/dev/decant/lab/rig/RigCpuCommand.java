@@ -1,5 +1,6 @@
 package dev.decant.lab.rig;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,14 +26,16 @@ final class RigCpuCommand implements Callable<Integer> {
     @Option(names = "--out", description = "The file to add to.")
     private Path out = Path.of("cpu.jsonl");
 
-    @Override
-    public Integer call() throws IOException, InterruptedException {
-        while (true) {
+    @Option(names = "--until-file", description = "End once this file exists.")
+ private @Nullable Path untilFile;
+
+ @Override public Integer call() throws IOException, InterruptedException {
+        while (untilFile == null || !Files.exists(untilFile)) {
             Thread.sleep(1000 - System.currentTimeMillis() % 1000);
             long second = Math.round(System.currentTimeMillis() / 1e3);
             double busy = busySeconds(Files.readAllLines(Path.of("/proc/stat")).get(0));
-            JsonLinesFile.append(out, new MachineCpu.Sample(second, storage, busy));
-        }
+            JsonLinesFile.append(out, new MachineCpu.Sample(second, storage, busy)); }
+ return 0;
     }
 
     /** User, nice, system and both kinds of interrupt: not idle, waiting for the disk, or stolen by the host. */
