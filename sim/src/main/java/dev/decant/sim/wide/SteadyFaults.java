@@ -57,22 +57,6 @@ final class SteadyFaults {
                 .ifPresentOrElse(
                         node -> {
                             node.die();
-                            // OPERATOR
-                            world.timeline()
-                                    .after(
-                                            ofSeconds(60).toNanos(),
-                                            () -> triosOf(node)
-                                                    .toList()
-                                                    .forEach(trio -> store.operator()
-                                                            .nameSuccessor(
-                                                                    trio.members().stream()
-                                                                            .filter(it -> it.node()
-                                                                                    .equals(node))
-                                                                            .findFirst()
-                                                                            .orElseThrow(),
-                                                                    store.operator()
-                                                                            .spareFor(trio))));
-                            // END
                             watch.expect(
                                     () -> triosOf(node)
                                             .map(it -> "the dead " + node + " is still among " + it)

@@ -43,6 +43,8 @@ public final class WideRun {
     private static final List<Key> KEYS =
             IntStream.range(0, 32).mapToObj(number -> Key.of("k" + number)).toList();
 
+    private record MoverLimits(Duration replaceAfter) implements Limits {}
+
     private record NodeLimits() implements StoreLimits {
         /** A digest that differs has its rows read again. With production's, that would be all of so small a table. */
         @Override
@@ -72,7 +74,7 @@ public final class WideRun {
         }
         random = world.random();
         world.found();
-        deployment = new Deployment(world, new Deployment.Shape(3, 2, LEASE, Limits.STANDARD)).ready();
+        deployment = new Deployment(world, new Deployment.Shape(3, 2, LEASE, new MoverLimits(ofSeconds(90)))).ready();
         checker = new InvariantChecker(deployment);
         client = new Client(checker);
         watch = new Watch(world, checker.paths());

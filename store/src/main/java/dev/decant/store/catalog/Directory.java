@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +40,8 @@ public final class Directory implements GroupViews {
     private static final int WRITES_AT_ONCE = 32;
     private static final int SAMPLED_GROUPS = 16;
     private static final Duration DOUBT_EVERY = Duration.ofSeconds(2);
+    private static final int DOUBTS_A_PERIOD = 8;
+    private static final int MOST_DOUBT_PERIODS = 8;
     private static final Duration FRESH_FOR = Duration.ofMillis(200);
     private static final Duration FRESH_WITHIN = Duration.ofSeconds(1);
 
@@ -51,6 +55,7 @@ public final class Directory implements GroupViews {
     private final Map<Long, Group> groups = new HashMap<>();
     private final Map<Long, CompletableFuture<Group>> loading = new HashMap<>();
     private final Map<Long, Look> looks = new HashMap<>();
+    private final Map<Long, Long> doubtedAt = new LinkedHashMap<>(16, 0.75f, true);
 
     /** @param metadata asks this directory where the catalog's own groups are, which the charter tells */
     Directory(
@@ -92,9 +97,18 @@ public final class Directory implements GroupViews {
         return metadata.get().read(HOSTED, "", 1).thenApply(lines -> !lines.isEmpty());
     }
 
+    /** Every server meets every dead node of its site. So the more groups it doubts, the less often it reads each. */
     @Override
     public void doubt(long id) {
-        lookAgain(id, DOUBT_EVERY);
+        long now = loop.nanos();
+        doubtedAt.put(id, now);
+        for (Iterator<Long> oldest = doubtedAt.values().iterator();
+                now - oldest.next() > DOUBT_EVERY.toNanos() * MOST_DOUBT_PERIODS; ) {
+            oldest.remove();
+        }
+        int periods =
+                Group.isCatalog(id) ? 1 : Math.min(MOST_DOUBT_PERIODS, 1 + (doubtedAt.size() - 1) / DOUBTS_A_PERIOD);
+        lookAgain(id, DOUBT_EVERY.multipliedBy(periods));
     }
 
     @Override
