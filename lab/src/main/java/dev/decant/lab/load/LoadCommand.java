@@ -60,11 +60,11 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--shards", description = "The shards of a new table.")
     private int shards = 4;
 
- @Option(names = "--busiest", description = "So many of the first tables get --busiest-shards instead.")
- private int busiest;
+    @Option(names = "--busiest", description = "So many of the first tables get --busiest-shards instead.")
+    private int busiest;
 
- @Option(names = "--busiest-shards", description = "Their shards.")
- private int busiestShards = 256;
+    @Option(names = "--busiest-shards", description = "Their shards.")
+    private int busiestShards = 256;
 
     @Option(
             names = "--share",
@@ -170,7 +170,8 @@ public final class LoadCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--share must be I/N, with I from 0 to N-1");
         }
         List<Table> all = IntStream.range(0, tables)
-                .mapToObj(i -> new Table(prefix + "-" + i, placement, i < busiest ? busiestShards : shards, docs + largest / (i + 1)))
+                .mapToObj(i -> new Table(
+                        prefix + "-" + i, placement, i < busiest ? busiestShards : shards, docs + largest / (i + 1)))
                 .toList();
         try (Load load = new Load(TargetServers.read(cluster), all, history, !preload);
                 LatencyLog log =

@@ -32,9 +32,10 @@ public final class ReportCommand implements Callable<Integer> {
     private @Nullable String site;
 
     @Option(names = "--sum", paramLabel = "FILE", description = "Also write their sum there, as one window.")
- private @Nullable Path sum;
+    private @Nullable Path sum;
 
- @Override public Integer call() throws IOException, DataFormatException {
+    @Override
+    public Integer call() throws IOException, DataFormatException {
         Map<Long, Stats> windows = new TreeMap<>();
         for (Path file : files) {
             for (String line : Files.readAllLines(file)) {
@@ -50,7 +51,10 @@ public final class ReportCommand implements Callable<Integer> {
         windows.forEach((end, stats) -> System.out.println(Instant.ofEpochSecond(end) + " " + stats));
         Stats total = windows.values().stream().reduce(new Stats(), Stats::plus);
         System.out.printf("all: %s; p99 of all %.1f%n", total, total.millisAt(99));
-        if (sum != null) { Files.writeString(sum, StatsWindow.of(Instant.now().getEpochSecond(), total).line() + "\n"); }
- return 0;
+        if (sum != null) {
+            Files.writeString(
+                    sum, StatsWindow.of(Instant.now().getEpochSecond(), total).line() + "\n");
+        }
+        return 0;
     }
 }

@@ -1,11 +1,11 @@
 package dev.decant.lab.rig;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,15 +27,17 @@ final class RigCpuCommand implements Callable<Integer> {
     private Path out = Path.of("cpu.jsonl");
 
     @Option(names = "--until-file", description = "End once this file exists.")
- private @Nullable Path untilFile;
+    private @Nullable Path untilFile;
 
- @Override public Integer call() throws IOException, InterruptedException {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
         while (untilFile == null || !Files.exists(untilFile)) {
             Thread.sleep(1000 - System.currentTimeMillis() % 1000);
             long second = Math.round(System.currentTimeMillis() / 1e3);
             double busy = busySeconds(Files.readAllLines(Path.of("/proc/stat")).get(0));
-            JsonLinesFile.append(out, new MachineCpu.Sample(second, storage, busy)); }
- return 0;
+            JsonLinesFile.append(out, new MachineCpu.Sample(second, storage, busy));
+        }
+        return 0;
     }
 
     /** User, nice, system and both kinds of interrupt: not idle, waiting for the disk, or stolen by the host. */

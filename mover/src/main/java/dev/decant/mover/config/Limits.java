@@ -162,7 +162,7 @@ public interface Limits extends ProtocolLimits {
 
     /** For a plan. Those of one group share a call. */
     default int tablesMeasuredAtOnce() {
-        return 512;
+        return 128;
     }
 
     /** Moves of one batch that are ordered and not yet promoted. */

@@ -116,7 +116,7 @@ public final class GroupTidier {
     public void tidyLeftover(Holder replaced) {
         if (leftovers.add(replaced.id())) {
             seen.remove(replaced.id());
-            tidy(replaced, Map.of(), catalog::load).whenComplete((tidied, failure) -> {
+            tidy(replaced, new Round(Map.of(), new HashMap<>()), catalog::load).whenComplete((tidied, failure) -> {
                 if (failure != null) {
                     PeriodicTask.reportIfBug(ports, replaced.toString(), failure);
                 }

@@ -39,6 +39,8 @@ public final class TableSurveyor {
     /** Among more tables than this, each is measured in only one of its groups. */
     private static final int MOST_MEASURED_IN_FULL = 2048;
 
+    private static final int MEASURED_ROUGHLY_AT_ONCE = 2048;
+
     /** What a survey has found so far. */
     private record Findings(
             TableUsage.Readings readings,
@@ -151,7 +153,9 @@ public final class TableSurveyor {
                             readings, names.size() > MOST_MEASURED_IN_FULL, new ArrayList<>(), new HashMap<>());
                     return Async.forEach(
                                     names,
-                                    settings.limits().tablesMeasuredAtOnce(),
+                                    found.isRough
+                                            ? MEASURED_ROUGHLY_AT_ONCE
+                                            : settings.limits().tablesMeasuredAtOnce(),
                                     name -> Optional.ofNullable(atRest.get(name))
                                             .map(TableSummary::of)
                                             .filter(it -> it.only().isPresent())

@@ -48,7 +48,8 @@ public interface LocalReplica {
     LogVector lastLogged(Shard shard);
 
     /** About how many bytes the shard's rows have, before compression, at a cost that does not grow with them. */
-    CompletableFuture<Long> sizeOf(Shard shard);
+    /** Of the first of these, and of as many more as make one short piece of work. */
+    CompletableFuture<List<Long>> sizesOf(List<Shard> shards);
 
     /** What it takes of the disk. */
     long usedBytes();

@@ -24,6 +24,8 @@ import java.util.function.Consumer;
 
 /** One opening of a replica's disk. It wires the parts together, and is what the rest of the node sees of them. */
 final class Run implements LocalReplica {
+    private static final int SHARDS_SIZED_AT_ONCE = 64;
+
     private final Core core;
     private final Handlers handlers = new Handlers();
     private final Coverage coverage;
@@ -178,11 +180,19 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public CompletableFuture<Long> sizeOf(Shard shard) {
-        return core.workers()
-                .now(() -> Layout.spans(shard).stream()
+    public CompletableFuture<List<Long>> sizesOf(List<Shard> shards) {
+        int pageBytes = core.limits().pageBytes();
+        return core.workers().now(() -> {
+            List<Long> sizes = new ArrayList<>();
+            for (long room = pageBytes; room > 0 && sizes.size() < shards.size(); ) {
+                long bytes = Layout.spans(shards.get(sizes.size())).stream()
                         .mapToLong(core.disk()::sizeOf)
-                        .sum());
+                        .sum();
+                sizes.add(bytes);
+                room -= bytes + 1 + pageBytes / SHARDS_SIZED_AT_ONCE;
+            }
+            return sizes;
+        });
     }
 
     @Override

@@ -195,7 +195,8 @@ public final class Transfers implements ShardCopier {
         List<Long> sizes = new ArrayList<>();
         return Async.repeatWhile(
                         () -> sizes.size() < shards.size(),
-                        () -> run.sizeOf(shards.get(sizes.size())).thenAccept(sizes::add))
+                        () -> run.sizesOf(shards.subList(sizes.size(), shards.size()))
+                                .thenAccept(sizes::addAll))
                 .thenApply(done -> new TransferCalls.Sizes(sizes));
     }
 
