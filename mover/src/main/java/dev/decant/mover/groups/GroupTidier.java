@@ -73,7 +73,14 @@ public final class GroupTidier {
      * @param open each table's latest open order
      * @param sole the id of the one storage that a table's clients use, or empty. A table has shards on many replicas
      */
-    private record Round(Map<String, OrderRank> open, Map<String, CompletableFuture<String>> sole) {}
+    private record Round(
+            Map<String, OrderRank> open,
+            Map<String, CompletableFuture<String>> sole,
+            Map<String, CompletableFuture<Optional<Owner>>> owners) {
+        Round(Map<String, OrderRank> open) {
+            this(open, new HashMap<>(), new HashMap<>());
+        }
+    }
 
     private record Purge(ReplicaId replica, Shard shard) {}
 
@@ -116,7 +123,7 @@ public final class GroupTidier {
     public void tidyLeftover(Holder replaced) {
         if (leftovers.add(replaced.id())) {
             seen.remove(replaced.id());
-            tidy(replaced, new Round(Map.of(), new HashMap<>()), catalog::load).whenComplete((tidied, failure) -> {
+            tidy(replaced, new Round(Map.of()), catalog::load).whenComplete((tidied, failure) -> {
                 if (failure != null) {
                     PeriodicTask.reportIfBug(ports, replaced.toString(), failure);
                 }
@@ -128,7 +135,7 @@ public final class GroupTidier {
     private CompletableFuture<Void> round(Placement placement) {
         List<Throwable> failures = new ArrayList<>();
         return latestOpenOrders()
-                .thenApply(open -> new Round(open, new HashMap<>()))
+                .thenApply(open -> new Round(open))
                 .thenCompose(round -> Async.forEach(
                         placement.groups(),
                         GROUPS_AT_ONCE,
@@ -213,7 +220,7 @@ public final class GroupTidier {
                                     shard -> isAtRest(shard, round)
                                             .thenCompose(isAtRest -> isAtRest
                                                     ? CompletableFuture.completedFuture(true)
-                                                    : attend(holder, shard, facts))
+                                                    : attend(holder, shard, round, facts))
                                             .handle((isSettled, failure) -> failure != null
                                                     ? failures.add(failure)
                                                     : isSettled && due.remove(shard.shard(), shard)))
@@ -265,9 +272,9 @@ public final class GroupTidier {
 
     /** Says whether nothing more is to be done until the shard's log grows. */
     private CompletableFuture<Boolean> attend(
-            Holder holder, Held held, Function<String, CompletableFuture<TableFacts>> facts) {
-        return copies.owners()
-                .of(held.shard().storage())
+            Holder holder, Held held, Round round, Function<String, CompletableFuture<TableFacts>> facts) {
+        return round.owners
+                .computeIfAbsent(held.shard().storage(), copies.owners()::of)
                 .thenCompose(owner -> owner.map(
                                 it -> facts.apply(it.table()).thenCompose(known -> attend(holder, held, it, known)))
                         .orElseGet(() -> CompletableFuture.completedFuture(false)));
