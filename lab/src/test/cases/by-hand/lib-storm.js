@@ -1,0 +1,161 @@
+// Faults and changes of machines, a few at once. Each undoes itself, and no site has two bad disks at a time.
+'use strict';
+const {fs, spawnSync, cluster, of, now, alive, sleep, say, range, must, kill, listens, reboot, starting, command} = require('../lib');
+const {clock, note, chance, between, pick, count, check, sites, useSite, ask, insist, eventually} = require('./lib-record');
+
+const taken = new Set(), removed = new Set();
+const rest = (least, most) => sleep(between(least, most));
+const running = (...roles) => cluster().processes.filter(p => roles.includes(p.role) && sites().includes(p.site) && !removed.has(p.name));
+const free = (...roles) => running(...roles).filter(p => !taken.has(p.name));
+const anyProcess = () => pick(free('storage', 'server', 'mover'));
+const neighbourOf = node => pick(free('storage').filter(p => p.site === node.site && p.ring === node.ring && p.name !== node.name));
+const signal = (p, name) => alive(p) && process.kill(now(p).pid, name);
+
+async function verb(...words) {
+  const {exit, said} = await command(words);
+  must(exit === 0, `${words.join(' ')}: ${said}`);
+  return said;
+}
+/** Does nothing if another fault has any of those processes or other things. */
+async function on(what, things, act) {
+  const names = things.map(it => it?.name ?? it);
+  if (names.some(name => !name || taken.has(name))) return;
+  names.forEach(name => taken.add(name));
+  const t0 = clock();
+  say(what, names.join(', '));
+  await act(...things);
+  note({fault: what, names, t0, t1: clock()});
+  count(`fault ${what}`);
+  names.forEach(name => taken.delete(name));
+}
+const caughtUp = p => p.role !== 'storage' || eventually('a node catches up', 400, () => listens(now(p)), () => p.name);
+async function restart(p, whileDead) {
+  await kill(p);
+  await whileDead();
+  await verb(...starting(p));
+  await caughtUp(p);
+}
+async function freeze(p, meanwhile) {
+  signal(p, 'SIGSTOP');
+  await meanwhile();
+  signal(p, 'SIGCONT');
+}
+const link = (...words) => on(words[0], ['links', words.slice(1).join(' ')], async () => {
+  await verb('cluster', ...words);
+  await rest(3, 20);
+  await verb('cluster', 'heal');
+});
+/** A neighbour misses writes, so that the node has one of their two copies when it dies. */
+async function dieWithACopy(node) {
+  await on('miss-writes', [neighbourOf(node)], async behind => {
+    await kill(behind);
+    await rest(2, 6);
+    await kill(node);
+    await verb(...starting(behind));
+  });
+  await kill(node);
+}
+const onADisk = (what, act) => { const node = pick(free('storage')); return on(what, [node, `a disk of ${node?.site}`], act); };
+async function loseDisk(node, copy) {
+  await dieWithACopy(node);
+  await restart(node, () => {
+    fs.rmSync(node.dataDir, {recursive: true});
+    if (copy) fs.renameSync(copy, node.dataDir);
+    if (chance(0.3)) reboot(node);
+  });
+  await on('read-without', [neighbourOf(node)], p => freeze(p, () => rest(2, 5)));
+}
+
+const shown = async node => (await ask(node.site, 'GET', '/v1/nodes')).json.nodes?.find(it => it.name === node.name);
+const becomes = (node, state) => eventually(`a node becomes ${state}`, 400, async () => (await shown(node))?.state === state, () => shown(node));
+const groups = async site => (await insist(() => ask(site, 'GET', '/v1/groups?limit=1000'))).json.groups;
+const unsteady = async site => (await groups(site)).filter(({replicas}) => replicas.some(it => it.site === site && (it.state === 'joining' || removed.has(it.node))));
+const rebuilt = site => eventually('replicas are rebuilt', 400, async () => !(await unsteady(site)).length, () => unsteady(site));
+async function addNode({site, ring}) {
+  const before = of('storage', site).map(p => p.name);
+  await verb('cluster', 'add-node', '--site', site, '--ring', ring);
+  const node = of('storage', site).find(p => !before.includes(p.name));
+  await eventually('a new node takes replicas', 400, async () => (await shown(node))?.replicas > 0, () => shown(node));
+}
+const makeRoomFor = node => running('storage').filter(p => p.site === node.site && p.ring === node.ring).length > 3 || addNode(node);
+async function remove(node, seconds) {
+  for (const end = clock() + seconds * 1000; ; await sleep(1)) {
+    const answer = await insist(() => ask(node.site, 'DELETE', `/v1/nodes/${node.name}`));
+    if (answer.status !== 409) return check('a removal is taken', [202, 404].includes(answer.status), answer) && removed.add(node.name);
+    if (clock() > end) return void say(`${node.name} stays: ${answer.text}`);
+  }
+}
+
+const FAULTS = {
+  kill: () => on('kill', [anyProcess()], p => restart(p, () => rest(0, 8))),
+  pause: () => on('pause', [anyProcess()], p => freeze(p, () => rest(1, pick([4, 16, 30])))),
+  'pause-server': () => on('pause', [pick(free('server'))], p => freeze(p, () => rest(1, pick([4, 16])))),
+  isolate: () => link('isolate', pick(running('server', 'mover')).name),
+  cut: () => link('cut', pick(sites())),
+  lag: () => link('lag', pick(running('storage')).ring, pick(['1s', '3s', '10s'])),
+  skew: () => { const p = pick(running('storage', 'server', 'mover')), by = pick(['-2h', '-600s', '-30s', '3s', '30s', '600s', '2h']); return on('skew', [`the clock of ${p.name}`, `by ${by}`], async () => {
+    await verb('cluster', 'skew', p.name, by);
+    await rest(5, 25);
+    await verb('cluster', 'skew', p.name, '0s');
+  }); },
+  reboot: () => on('reboot', [pick(free('storage'))], p => restart(p, () => reboot(p))),
+  'crash-site': () => {
+    const site = pick(sites()), reboots = chance(0.5);
+    return chance(0.5) && on('crash-site', free('storage', 'server').filter(p => p.site === site), (...all) => Promise.all(all.map(p => restart(p, () => reboots && p.role === 'storage' && reboot(p)))));
+  },
+  'empty-disk': () => onADisk('empty-disk', node => loseDisk(node)),
+  'old-disk': () => onADisk('old-disk', async node => {
+    await freeze(node, () => spawnSync('cp', ['-a', node.dataDir, `${node.dataDir}.old`]));
+    await rest(3, 15);
+    await loseDisk(node, `${node.dataDir}.old`);
+  }),
+};
+
+const CHANGES = {
+  /** Other faults may hit the node while it drains. */
+  async drain() {
+    const node = pick(running('storage'));
+    await makeRoomFor(node);
+    say('drain', node.name);
+    const answer = await insist(() => ask(pick(sites()), 'POST', `/v1/nodes/${node.name}/drain`));
+    if (answer.status !== 202) return say(`no drain: ${answer.text}`);
+    if (!await becomes(node, 'drained')) return;
+    while (taken.has(node.name)) await sleep(0.2);
+    await on('switch-off', [node], async () => {
+      await kill(node);
+      fs.rmSync(node.dataDir, {recursive: true});
+      check('a drained node can be removed', await remove(node, 60), node.name);
+      removed.add(node.name);
+    });
+  },
+  'give-up': () => onADisk('give-up', async node => {
+    await makeRoomFor(node);
+    await dieWithACopy(node);
+    if (!await remove(node, 60)) return restart(node, () => {});
+    if (chance(0.5)) await rebuilt(node.site);
+    say('returns', node.name, (await command(starting(node))).said);
+    await on('read-without', [neighbourOf(node)], p => freeze(p, () => rest(5, 10)));
+    await rebuilt(node.site);
+  }),
+  async 'add-site'() {
+    const site = 'sa-east';
+    if (sites().includes(site)) return;
+    say('add-site');
+    await verb('cluster', 'add-site', site);
+    for (const server of of('server', site)) if (!await eventually('a new site serves', 600, () => listens(server), async () => (await ask(sites()[0], 'GET', '/v1/sites')).json)) throw new Error('no new site');
+    useSite(site);
+    say('the new site serves');
+  },
+};
+
+/** Plays those faults, two at once, and those changes, one at a time, until `isOn` ends. */
+async function storm(names, isOn) {
+  const lane = async acts => {
+    const chosen = Object.keys(acts).filter(name => names.includes(name));
+    while (chosen.length && (await rest(2, 10), isOn())) await acts[pick(chosen)]();
+  };
+  await Promise.all([...range(2).map(() => lane(FAULTS)), lane(CHANGES)]);
+  for (const p of running('storage', 'server', 'mover')) check('no process ends by itself', alive(p), p.name);
+}
+
+module.exports = {storm, FAULTS, CHANGES, verb, freeze, restart, shown, becomes, groups, rebuilt, addNode};
