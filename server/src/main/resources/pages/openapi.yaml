@@ -19,6 +19,7 @@ servers: [{url: /, description: The server that serves this file.}]
 security: [{token: []}]
 tags:
   - {name: Documents, description: "Within a site, a write gets a greater version than any acknowledged or read there before it began, and reads never go back."}
+  - {name: Feeds, description: "A feed reports the changed keys of every site, at least once and in no order. Only the servers of the site that made it know it."}
   - {name: Tables, description: "A table has a placement and a shard count, and a move changes either."}
   - {name: Moves, description: "A cancel and a rollback are moves too. From `expired` on, a move's state speaks of the old copy."}
   - {name: Batches, description: "Plans, the batches of moves that they make, and the placements that tables move between."}
@@ -187,6 +188,99 @@ paths:
                         reservation: {$ref: "#/components/schemas/Reservation"}
                         code: {$ref: "#/components/schemas/Code"}
                         detail: {type: string}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/feeds:
+    get:
+      tags: [Feeds]
+      operationId: listFeeds
+      summary: List this site's feeds
+      x-role: reader
+      responses:
+        "200":
+          description: Those of which the token may read some tables.
+          content: {application/json: {schema: {type: object, required: [feeds], properties: {feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/feeds/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      tags: [Feeds]
+      operationId: createFeed
+      summary: Create a feed
+      description: It covers writes from now on, also in future tables. A repeat changes nothing, and gets `409` with another prefix.
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [tablePrefix], properties: {tablePrefix: {type: string, description: Empty for all tables.}}}}}
+      responses:
+        "200":
+          description: The feed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feed"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Feeds]
+      operationId: deleteFeed
+      summary: Delete a feed, whether or not it exists
+      x-role: operator
+      responses:
+        "200":
+          description: It is gone.
+          content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/feeds/{name}/changes:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      tags: [Feeds]
+      operationId: readFeed
+      summary: Read changes that have not been acknowledged
+      description: Each comes with its key's state then, or a later one, so keep the greatest version. A token with a prefix gets, and acknowledges, only its own tables' changes. `410` once the logs no longer reach back to the feed.
+      x-role: reader
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - {name: segments, in: query, description: Among how many consumers to share the feed. It may change at any time., schema: {type: integer, minimum: 1, default: 1}}
+        - {name: segment, in: query, description: "Which share, from 0.", schema: {type: integer, minimum: 0, default: 0}}
+        - {name: wait, in: query, description: "How long to wait for a first change, at most 30s.", schema: {type: string, default: 0s}}
+      responses:
+        "200":
+          description: Some changes, or none.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, ack, caughtUp]
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [table, tableId, key, version]
+                      properties: {table: {type: string}, tableId: {$ref: "#/components/schemas/TableId"}, key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {$ref: "#/components/schemas/Document"}, deleted: {const: true}}
+                  ack: {type: string, description: To be sent once these changes have been dealt with.}
+                  caughtUp: {type: boolean, description: "There are no changes, and none is left of the writes that this site acknowledged before the call."}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/feeds/{name}/acks:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      tags: [Feeds]
+      operationId: acknowledgeChanges
+      summary: Acknowledge changes, so that they do not come again
+      description: A late or repeated ack is harmless.
+      x-role: reader
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [ack], properties: {ack: {type: string}}}}}
+      responses:
+        "200":
+          description: The feed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feed"}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -1139,6 +1233,7 @@ components:
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
     Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. It does not expire."}
     TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
+    Feed: {type: object, required: [name, tablePrefix], properties: {name: {type: string}, tablePrefix: {type: string}}}
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
     Shards: {type: integer, minimum: 1, maximum: 65536, description: A power of two.}
     Duration: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", default: 24h}
@@ -1405,6 +1500,7 @@ components:
         - {const: move-not-found, title: "404", description: The table has no such move.}
         - {const: batch-not-found, title: "404", description: There is no such batch.}
         - {const: placement-not-found, title: "404", description: There is no such placement.}
+        - {const: feed-not-found, title: "404", description: This site has no such feed.}
         - {const: repair-not-found, title: "404", description: There is no such repair.}
         - {const: token-not-found, title: "404", description: This site knows no such token.}
         - {const: unknown-path, title: "404", description: There is no such call.}
@@ -1439,6 +1535,9 @@ components:
         - {const: too-few-replicas, title: "409", description: A group with fewer than three replicas in a site cannot be drained.}
         - {const: node-is-up, title: "409", description: Only a node that is drained or down can be removed.}
         - {const: last-copy, title: "409", description: The node may have the last copy of an acknowledged write.}
+        - {const: feed-exists, title: "409", description: It is there with another prefix.}
+        - {const: too-many-feeds, title: "409", description: "The site has 1,000 already."}
+        - {const: feed-expired, title: "410", description: "The logs no longer reach back to it. Delete it, create it again, and then scan its tables."}
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 valid ones already."}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}

@@ -13,6 +13,7 @@ import dev.decant.cli.verb.BackupVerb;
 import dev.decant.cli.verb.BatchVerbs;
 import dev.decant.cli.verb.DocVerbs;
 import dev.decant.cli.verb.DoctorVerb;
+import dev.decant.cli.verb.FeedVerbs;
 import dev.decant.cli.verb.InitVerb;
 import dev.decant.cli.verb.MoveVerbs;
 import dev.decant.cli.verb.NodeVerbs;
@@ -62,6 +63,7 @@ public final class Decant {
             TopVerb.class,
             TableVerbs.class,
             DocVerbs.class,
+            FeedVerbs.class,
             MoveVerbs.class,
             PlanVerbs.class,
             ApplyVerb.class,

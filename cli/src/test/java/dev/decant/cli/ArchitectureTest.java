@@ -65,7 +65,7 @@ class ArchitectureTest {
             protocol   | row port support catalog sites lease documents move
             store      | format port call quorum replica catalog transfer host
             mover      | config capacity catalog membership pacing copy groups nodes agreement schedule
-            operations | plan tables batch role
+            operations | plan tables batch feeds role
             upgrade    | cql plugin steps
             server     | json port access monitoring http api
             """)

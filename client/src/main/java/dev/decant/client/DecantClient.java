@@ -51,6 +51,10 @@ public final class DecantClient {
         return new Tables(transport);
     }
 
+    public Feeds feeds() {
+        return new Feeds(transport);
+    }
+
     public Moves moves() {
         return new Moves(transport);
     }

@@ -9,6 +9,7 @@ public final class RequestRefused extends RuntimeException {
     public enum Kind implements Coded {
         INVALID(1),
         NOT_FOUND(2),
+        GONE(10),
         CONFLICT(3);
 
         private final int code;

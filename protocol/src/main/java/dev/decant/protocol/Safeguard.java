@@ -51,6 +51,12 @@ public enum Safeguard {
     FETCH_FROM_SAME_RUN,
     /** Whoever adopts a vector adopts its seals. {@code Intake} */
     SEALS_TRAVEL,
+    /** A follower logs the entries of a sealed shard too, since a feed may have yet to read them. {@code Echoes} */
+    SEALED_ENTRIES_ECHO,
+    /** A feed puts an entry's row on the live storages if a read there lacks it. {@code ChangeReader} */
+    FEED_FETCHES_LOGGED_ROW,
+    /** A feed says that it has caught up only after a replica that covers its site's quorum. {@code GroupLogs} */
+    FEED_COVERS_QUORUM,
     /** The comparison after a trimmed log ends by adopting the vector. {@code Follower} */
     COMPARISON_ADOPTS,
     /** A file is not ingested if one of its keys has been written since it was built. {@code Load} */

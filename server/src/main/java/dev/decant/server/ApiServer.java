@@ -14,6 +14,7 @@ import dev.decant.server.api.BodyParser;
 import dev.decant.server.api.DocumentRoutes;
 import dev.decant.server.api.DocumentWrites;
 import dev.decant.server.api.GroupRoutes;
+import dev.decant.server.api.FeedRoutes;
 import dev.decant.server.api.ImportThrottle;
 import dev.decant.server.api.MoveRoutes;
 import dev.decant.server.api.NodeRoutes;
@@ -74,6 +75,7 @@ final class ApiServer implements ProcessRole {
                 new OpsRoutes(loop, writes, parser, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents()),
                 new TableRoutes(role.tables(), components.ports()),
+                new FeedRoutes(role.feeds(), writes.secrets()),
                 new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),
                 new BatchRoutes(role.batches(), role.plans()),

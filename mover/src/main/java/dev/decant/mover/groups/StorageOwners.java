@@ -1,5 +1,8 @@
 package dev.decant.mover.groups;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -36,6 +39,15 @@ public record StorageOwners(MetadataStore metadata) {
         return read(ownerOf(storage))
                 .thenApply(row ->
                         row.map(it -> RecordCodec.read(it.value(), in -> new Owner(in.text(), in.integer()))));
+    }
+
+    /** Empty only if no site knows. The others are asked if this one does not, as a copy's rows may get here before its record. */
+    public CompletableFuture<Optional<TableRef>> tableOf(String storage) {
+        return of(storage)
+                .thenCompose(here -> here.isPresent()
+                        ? completedFuture(here)
+                        : metadata.settle(ownerOf(storage), KEY, 1).thenCompose(settled -> of(storage)))
+                .thenApply(owner -> owner.map(it -> TableRef.of(it.table, it.incarnation)));
     }
 
     CompletableFuture<Void> recordEnd(Owner owner) {

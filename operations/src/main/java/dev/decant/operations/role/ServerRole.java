@@ -15,6 +15,7 @@ import dev.decant.mover.groups.ShardReopener;
 import dev.decant.mover.nodes.NodeChanges;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.operations.batch.BatchCommands;
+import dev.decant.operations.feeds.Feeds;
 import dev.decant.operations.plan.PlanCommands;
 import dev.decant.operations.plan.TableSurveyor;
 import dev.decant.operations.plan.TableUsage;
@@ -41,6 +42,7 @@ public final class ServerRole {
     private final ViewCache cache;
     private final ServerLease lease;
     private final Documents documents;
+    private final Feeds feeds;
     private final TableCommands tables;
     private final MoveCommands moves;
     private final RepairRequests repairs;
@@ -74,6 +76,7 @@ public final class ServerRole {
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
         lease = new ServerLease(ports, settings, run, cache);
         documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
+        feeds = new Feeds(ports, limits, client, catalogAccess.catalog(), documents);
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);
@@ -128,6 +131,10 @@ public final class ServerRole {
 
     public TableUsage usage() {
         return usage;
+    }
+
+    public Feeds feeds() {
+        return feeds;
     }
 
     public TableCommands tables() {

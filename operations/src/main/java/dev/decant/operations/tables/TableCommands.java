@@ -84,9 +84,7 @@ public final class TableCommands {
         boolean isThere = facts.current().isPresent();
         return (isThere || facts.incarnations().isEmpty() ? answers.here(table, key) : answers.inAnySite(table, key))
                 .thenCompose(earlier -> answers.unlessRefused(facts, key, earlier, () -> {
-                    if (earlier.incarnation()
-                            .filter(found -> hasEnded(facts, found))
-                            .isPresent()) {
+                    if (earlier.incarnation().filter(facts::hasEnded).isPresent()) {
                         throw tableDeleted();
                     }
                     if (request.versionFloor() != 0 && isThere) {
@@ -148,11 +146,6 @@ public final class TableCommands {
                                                 it -> it.terms().retain()))
                                         .orElseThrow()))
                         .toList());
-    }
-
-    private static boolean hasEnded(TableFacts facts, int incarnation) {
-        return facts.incarnations().stream()
-                .anyMatch(it -> it.number() > incarnation || (it.number() == incarnation && it.isDeleted()));
     }
 
     private static RequestRefused tableDeleted() {

@@ -53,6 +53,11 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
         return incarnations.stream().findFirst().filter(incarnation -> !incarnation.isDeleted());
     }
 
+    public boolean hasEnded(int incarnation) {
+        return incarnations.stream()
+                .anyMatch(it -> it.number() > incarnation || (it.number() == incarnation && it.isDeleted()));
+    }
+
     /** The deleted tables of this name that can still be read, the latest first. */
     public Stream<TableIncarnation> retained() {
         return incarnations.stream()

@@ -200,6 +200,16 @@ public final class Documents {
                 .thenCompose(checked -> store(checked.table(), view -> checked.row(), () -> true));
     }
 
+    /** For a feed: the rows of these keys, which ascend, with deletion markers. See {@link RowStore#readAll}. */
+    public CompletableFuture<Optional<List<Row>>> rows(TableRef table, List<Key> keys, long mostBytes) {
+        return guard.run(table, view -> serving(view).readAll(keys, mostBytes));
+    }
+
+    /** Gives the live storages rows that some replica of one of the table's copies has, as a late carry would. */
+    public CompletableFuture<?> carry(TableRef table, List<Row> rows) {
+        return guard.run(table, view -> serving(view).writeAll(rows));
+    }
+
     /** The first documents with a prefix, in a table with ordered keys. It promises what a scan does. */
     public CompletableFuture<Scanned> list(TableRef table, PrefixQuery query, int limit) {
         return guard.run(table, view -> {

@@ -98,6 +98,10 @@ public final class LiveSet {
         return Async.map(storages, storage -> ports.rows().write(storage, List.of(row)));
     }
 
+    CompletableFuture<List<Void>> writeAll(List<Row> rows) {
+        return Async.map(storages, storage -> ports.rows().write(storage, rows));
+    }
+
     private List<Storage> asked() {
         return Safeguard.READ_BOTH.holds() ? storages : storages.subList(0, 1);
     }

@@ -61,6 +61,7 @@ public final class Problem extends RuntimeException {
         return switch (kind) {
             case INVALID -> 400;
             case NOT_FOUND -> 404;
+            case GONE -> 410;
             case CONFLICT -> 409;
         };
     }

@@ -22,6 +22,7 @@ public final class RarePaths {
     public static List<String> all() {
         List<String> paths = new ArrayList<>(List.of(
                 InvariantChecker.GHOST_PROMOTION,
+                FeedConsumer.FEED_CHECKED,
                 InvariantChecker.DELETED_TABLE_EXPORTED,
                 InvariantChecker.AGREEMENT_CHECKED));
 

@@ -31,7 +31,12 @@ import java.util.stream.Stream;
 public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody) {
     /** Their constants are all the calls that there are. Some are private to their packages, hence the names. */
     private static final List<String> DECLARERS = List.of(
-            "call.ReplicaCalls", "call.NodeCalls", "catalog.Lines", "replica.PeerCalls", "transfer.TransferCalls");
+            "call.ReplicaCalls",
+            "call.LogCalls",
+            "call.NodeCalls",
+            "catalog.Lines",
+            "replica.PeerCalls",
+            "transfer.TransferCalls");
 
     private static final Map<Integer, Call<?, ?>> KINDS = kinds();
 

@@ -22,6 +22,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
+import dev.decant.sim.check.FeedConsumer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,8 @@ final class Requests {
             "delete",
             "scan",
             "list",
+            "feed",
+            "changes",
             "create",
             "drop",
             "table",
@@ -64,11 +67,18 @@ final class Requests {
     private static final String BY = "operator";
 
     private final StoryWorld stage;
+    private final FeedConsumer feed;
     private final Map<String, String> moveIds = new HashMap<>();
     private Version lastVersion = new Version(1, 0);
 
     Requests(StoryWorld stage) {
         this.stage = stage;
+        feed = new FeedConsumer(stage.invariantChecker(), 0, "", List.of(TABLE));
+    }
+
+    /** The first site's, if the story has made one. */
+    FeedConsumer feed() {
+        return feed;
     }
 
     /** Several servers' answers are counted. */
@@ -95,6 +105,8 @@ final class Requests {
                         .thenApply(listed -> listed.page().rows().stream()
                                 .map(row -> row.key().text())
                                 .collect(Collectors.joining(" ")));
+            case "feed" -> ok(feed.create());
+            case "changes" -> feed.drain().thenApply(rows -> rows.isEmpty() ? "none" : listing(List.copyOf(rows)));
             case "export" ->
                 (words.has("primary-only")
                                 ? stage.client().exportPrimary(server, tableIn(words))

@@ -11,6 +11,7 @@ import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.check.Violation;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -149,7 +150,9 @@ public final class Story {
     private void end() {
         faults.run(StoryCommand.of("unwire"));
         ending.heal();
-        Optional<Storage> primary = requireNonNull(ending.run().get(StoryWorld.TABLE));
+        Map<String, Optional<Storage>> primaries = ending.run();
+        requests.feed().expectAll(ending, primaries);
+        Optional<Storage> primary = requireNonNull(primaries.get(StoryWorld.TABLE));
         say("every promise held; the table "
                 + primary.map(it -> "is on " + StoryWorld.nameOf(it)).orElse("is gone"));
     }

@@ -28,6 +28,7 @@ final class BatchReader {
     private final Optional<Origin> withRows;
     private final Map<Source, Gathered> gathered = new LinkedHashMap<>();
     private final Set<Shard> seals = new LinkedHashSet<>();
+    private final List<LogChunk> echoes = new ArrayList<>();
     private long room;
     private long position;
     private boolean isCut;
@@ -45,6 +46,7 @@ final class BatchReader {
         for (ShardRecord record : snapshot.trimmedBeyond(since)) {
             if (record.state().isSealed()) {
                 seals.add(record.shard());
+                echoes.add(LogChunk.echoing(record.shard(), List.of(), record.trimmed(), record.trimmed()));
             } else {
                 trimmed.add(new Trimmed(record.shard(), record.trimmed()));
             }
@@ -54,7 +56,7 @@ final class BatchReader {
         for (long log : snapshot.heldLogs()) {
             if (!isCut) {
                 position = since.at(log);
-                snapshot.chunks(log, position, this::take);
+                snapshot.chunks(log, position, (last, chunk) -> take(log, last, chunk));
                 reached = reached.raise(LogVector.of(log, position));
             }
             if (isCut) {
@@ -74,16 +76,18 @@ final class BatchReader {
                 changes,
                 List.copyOf(seals),
                 trimmed,
-                isCut ? reached.raise(unread) : LogVector.EMPTY);
+                isCut ? reached.raise(unread) : LogVector.EMPTY,
+                echoes);
     }
 
-    private boolean take(long last, LogChunk chunk) {
+    private boolean take(long log, long last, LogChunk chunk) {
         Shard shard = chunk.shard();
         if (snapshot.shard(shard).state().isSealed()) {
-            // The seal goes in place of the entries, since its own entry may lie beyond this batch.
+            // The seal goes with the entries, since its own entry may lie beyond this batch.
             if (hasRoom()) {
                 room--;
                 seals.add(shard);
+                echo(chunk, chunk.beyond(position, last), LogVector.of(log, last));
                 position = last;
             }
             return !isCut;
@@ -94,6 +98,13 @@ final class BatchReader {
             position = last - heads.size() + i + 1;
         }
         return !isCut;
+    }
+
+    private void echo(LogChunk chunk, List<RowHead> heads, LogVector end) {
+        if (chunk.echo().isPresent() ? !chunk.isEchoWithin(since) : !heads.isEmpty()) {
+            echoes.add(chunk.echo().isPresent() ? chunk : LogChunk.echoing(chunk.shard(), heads, end, LogVector.EMPTY));
+            room -= Commit.weight(chunk);
+        }
     }
 
     private boolean hasRoom() {

@@ -43,6 +43,7 @@ final class Commit {
     private final Map<Source, Map<Key, Row>> entries = new LinkedHashMap<>();
     private final List<LogTail.Appended> appended = new ArrayList<>();
     private final List<Shard> seals = new ArrayList<>();
+    private final List<LogChunk> echoes = new ArrayList<>();
     private final Map<Shard, ShardRecord> records = new LinkedHashMap<>();
     private final Map<Shard, Long> lastLogged = new LinkedHashMap<>();
     private final Map<Long, Layout.LogState> logs = new TreeMap<>();
@@ -141,6 +142,12 @@ final class Commit {
             change(old, ShardState.SEALED, old.table(), old.lineage());
             seals.add(shard);
         }
+    }
+
+    /** See {@link LogChunk.Echo}. */
+    void echo(LogChunk entries) {
+        know(entries.shard());
+        echoes.add(entries);
     }
 
     /** The shard's entries stay until they are trimmed: a feed may have yet to read them. */
@@ -244,6 +251,7 @@ final class Commit {
                 lastLogged.put(source.shard, append(source, micros, part));
             }
         });
+        echoes.forEach(echo -> echo.cutUp(micros).forEach(chunk -> append(chunk, List.of())));
         seals.forEach(shard -> append(new Source(shard, Origin.REPEATED), micros, List.of()));
         lastLogged.forEach((shard, last) ->
                 batch.put(Column.STATE, Layout.lastLoggedKey(shard, terms.log()), Layout.number(last)));
@@ -280,7 +288,10 @@ final class Commit {
     private long append(Source source, long micros, List<Row> rows) {
         List<RowHead> heads = new ArrayList<>(rows.size());
         rows.forEach(it -> heads.add(it.head()));
-        LogChunk chunk = new LogChunk(source.shard, source.origin, micros, heads);
+        return append(new LogChunk(source.shard, source.origin, micros, heads), rows);
+    }
+
+    private long append(LogChunk chunk, List<Row> rows) {
         long log = terms.log();
         Layout.LogState old = log(log);
         long last = old.position() + chunk.size();

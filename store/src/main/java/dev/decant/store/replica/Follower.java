@@ -16,11 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Applies batches of other replicas' logs. It keeps one invariant, from which replication, repair and catching up all follow:
- * <em>for every entry that a replica's vector covers, its own log has or had an entry of that key that is no older, or else the
- * shard's seal</em>. So whoever has read one replica's logs to their end may adopt that replica's whole vector.
+ * <em>for every entry that a replica's vector covers, its own log has or had an entry of that key that is no older</em>, and the
+ * replica has that row, or else the shard's seal. So whoever has read one replica's logs to their end may adopt that replica's whole vector.
  */
 final class Follower {
     record Applying(CompletableFuture<Void> stored, CompletableFuture<Void> adopted) {}
@@ -76,32 +77,41 @@ final class Follower {
         Intake intake = new Intake(core, links, sender);
         List<Intake.Entry> bare = new ArrayList<>();
         batch.changes().forEach(some -> bare.addAll(Intake.entries(some.shard(), some.origin(), some.heads())));
+        Echoes echoes = new Echoes(rest);
+        List<Changes> changes = batch.changes();
         boolean[] isAdopted = {false};
         CompletableFuture<Void> stored = intake.sift(bare).thenCompose(sifted -> {
             List<Changes> rows = new ArrayList<>(sifted.unlogged());
             batch.changes().stream().filter(it -> !it.rows().isEmpty()).forEach(rows::add);
             isAdopted[0] = sifted.lacking().isEmpty() && turn.isDone();
             if (isAdopted[0]) {
-                return turn.thenCompose(done -> adopt(sender, rest, rows, grace));
+                return turn.thenCompose(done -> adopt(sender, rest, rows, grace, commit -> {
+                    echoes.addSealedAmong(changes, commit::isSealed);
+                    echoes.log(commit);
+                }));
             }
             CompletableFuture<Void> waited =
                     sifted.lacking().isEmpty() || isHurried(grace) ? Async.done() : Async.sleep(core.loop(), grace);
             return intake.store(rows, List.of())
                     .thenCompose(done -> waited)
-                    .thenCompose(done -> intake.obtain(sifted.lacking()));
+                    .thenCompose(done -> intake.obtain(sifted.lacking()))
+                    .thenRun(() -> echoes.addSealedAmong(
+                            changes, shard -> core.state().shard(shard).state().isSealed()));
         });
         return new Applying(
                 stored,
                 stored.thenCompose(done -> turn)
-                        .thenCompose(
-                                done -> isAdopted[0] ? Async.done() : adopt(sender, rest, List.of(), Duration.ZERO)));
+                        .thenCompose(done -> isAdopted[0]
+                                ? Async.done()
+                                : adopt(sender, rest, List.of(), Duration.ZERO, echoes::log)));
     }
 
     private boolean isHurried(Duration grace) {
         return grace.isZero() || coverage.isAwaited();
     }
 
-    private CompletableFuture<Void> adopt(Answer<?> sender, Batch batch, List<Changes> rows, Duration grace) {
+    private CompletableFuture<Void> adopt(
+            Answer<?> sender, Batch batch, List<Changes> rows, Duration grace, Consumer<Commit> echo) {
         boolean mayWait =
                 rows.isEmpty() && batch.seals().isEmpty() && batch.cutAt().isEmpty() && !isHurried(grace);
         return new Intake(core, links, sender)
@@ -112,6 +122,7 @@ final class Follower {
                     if (!batch.trimmed().isEmpty() && !Safeguard.COMPARISON_ADOPTS.holds()) {
                         throw new Unavailable("a log does not reach back far enough");
                     }
+                    echo.accept(commit);
                     commit.adopt(batch.reaches());
                     adoptGoal(commit, sender, batch);
                 });

@@ -1,22 +1,58 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.row.RowHead;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.Tag;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Entries at consecutive positions of one log, which one sync made for one shard. They share a record on the disk.
  *
  * @param micros the replica's wall clock at that time
  * @param heads empty if the chunk's one entry is the shard's seal. Seals travel in the log, so whoever covers it has them
+ * @param echo present if these entries came from another log after their shard was sealed, so that no row was stored for them
  */
 record LogChunk(
         @Tag(1) Shard shard,
         @Tag(2) Origin origin,
         @Tag(3) long micros,
-        @Tag(4) List<RowHead> heads) {
+        @Tag(4) List<RowHead> heads,
+        @Tag(5) Optional<Echo> echo) {
     static final int MOST_ENTRIES = 64;
+
+    /**
+     * A feed may read any replica, also one that was away for a whole move. So a sealed shard's entries still go from log to log.
+     * Without rows, only a vector can tell who has them already.
+     *
+     * @param of whoever covers it has these entries in its own log
+     * @param lost the positions up to which the other log had dropped this shard's entries
+     */
+    record Echo(@Tag(1) LogVector of, @Tag(2) LogVector lost) {}
+
+    LogChunk(Shard shard, Origin origin, long micros, List<RowHead> heads) {
+        this(shard, origin, micros, heads, Optional.empty());
+    }
+
+    static LogChunk echoing(Shard shard, List<RowHead> heads, LogVector of, LogVector lost) {
+        return new LogChunk(shard, Origin.REPEATED, 0, heads, Optional.of(new Echo(of, lost)));
+    }
+
+    boolean isEchoWithin(LogVector vector) {
+        return echo.isPresent() && vector.covers(echo.get().of);
+    }
+
+    /** The same entries, logged at that time, in chunks of the size that a log has. */
+    List<LogChunk> cutUp(long loggedAt) {
+        List<LogChunk> parts = new ArrayList<>();
+        for (int from = 0; from < size(); from += MOST_ENTRIES) {
+            parts.add(new LogChunk(
+                    shard, origin, loggedAt, heads.subList(from, Math.min(heads.size(), from + MOST_ENTRIES)), echo));
+        }
+        return parts;
+    }
 
     int size() {
         return Math.max(1, heads.size());

@@ -90,6 +90,7 @@ final class PeerCalls {
      * @param vector the sender's
      * @param cutAt how far the batch goes, if it is not to the end of the sender's logs
      * @param ends of those logs, if the batch is cut. Whoever covers them has all that the sender's vector stands for
+     * @param echoes the entries of shards that the sender has sealed
      */
     record Batch(
             @Tag(1) LogVector since,
@@ -98,13 +99,15 @@ final class PeerCalls {
             @Tag(4) List<Changes> changes,
             @Tag(5) List<Shard> seals,
             @Tag(6) List<Trimmed> trimmed,
-            @Tag(7) LogVector ends) {
+            @Tag(7) LogVector ends,
+            @Tag(20) List<LogChunk> echoes) {
         static Batch ofVector(LogVector since, LogVector vector) {
-            return new Batch(since, vector, Optional.empty(), List.of(), List.of(), List.of(), LogVector.EMPTY);
+            return new Batch(
+                    since, vector, Optional.empty(), List.of(), List.of(), List.of(), LogVector.EMPTY, List.of());
         }
 
         Batch withoutChanges() {
-            return new Batch(since, vector, cutAt, List.of(), seals, trimmed, ends);
+            return new Batch(since, vector, cutAt, List.of(), seals, trimmed, ends, echoes);
         }
 
         LogVector reaches() {

@@ -40,6 +40,7 @@ final class Run implements LocalReplica {
     private final Backstop backstop;
     private final OwnRemains remains;
     private final Vote vote;
+    private final LogAnswers feeds;
     private boolean mayLackFills;
 
     Run(Core core) {
@@ -62,6 +63,8 @@ final class Run implements LocalReplica {
 
         new ClientCalls(core, fills).serve(handlers, coverage, sender::hurryFor);
         new PeerAnswers(core).serve(handlers);
+        feeds = new LogAnswers(core);
+        feeds.serve(handlers);
         new CloneSource(core).serve(handlers);
         backstop.serve(handlers);
         sender.serve(handlers);
@@ -109,6 +112,7 @@ final class Run implements LocalReplica {
         core.timers().end();
         core.queue().failAll();
         coverage.close();
+        feeds.close();
         sender.close();
     }
 

@@ -1,0 +1,186 @@
+package dev.decant.operations.feeds;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.LogCalls;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.quorum.GroupLogs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Turns a log's entries into their keys' states. It reads those as a client would, from the live storages, so it need not know of
+ * moves, and no later read in this site shows less than a feed has.
+ */
+final class ChangeReader {
+    private static final int ENTRIES_AT_ONCE = 512;
+    private static final int TABLES_AT_ONCE = 16;
+
+    /** What is read for one group at a time. If its entries' rows are larger, it takes fewer. */
+    private static final long BYTES_AT_ONCE = 1 << 20;
+
+    /** Is shown each entry's position in turn, with its change if it has one. It says false if it has no room for that. */
+    interface Taker extends BiPredicate<LogVector, Optional<FeedPage.Changed>> {}
+
+    private record Entry(Shard shard, RowHead head, LogVector position) {}
+
+    private record Place(Shard shard, Key key) {}
+
+    private final LoggedTables tables;
+    private final Documents documents;
+    private final GroupLogs logs;
+
+    /** Any read may turn out to be of the largest documents. */
+    private final ConcurrencyLimiter reads = new ConcurrencyLimiter(() -> TABLES_AT_ONCE);
+
+    ChangeReader(LoggedTables tables, Documents documents, GroupLogs logs) {
+        this.tables = tables;
+        this.documents = documents;
+        this.logs = logs;
+    }
+
+    /** Says whether all of the page's entries were taken. */
+    CompletableFuture<Boolean> read(Answer<LogCalls.Entries> page, String scope, Taker taker) {
+        Reading reading = new Reading(page, scope, taker);
+        return Async.repeatWhile(() -> reading.hasRoom && reading.taken < reading.entries.size(), reading::readSome)
+                .thenApply(ended -> reading.hasRoom);
+    }
+
+    private static List<Key> keysOf(Stream<RowHead> heads) {
+        return heads.map(RowHead::key).distinct().sorted().toList();
+    }
+
+    private final class Reading {
+        final Answer<?> source;
+        final String scope;
+        final Taker taker;
+        final List<Entry> entries = new ArrayList<>();
+        final Map<Place, FeedPage.Changed> found = new HashMap<>();
+        int taken;
+        int atOnce = ENTRIES_AT_ONCE;
+        long bytes;
+        boolean hasRoom = true;
+
+        Reading(Answer<LogCalls.Entries> page, String scope, Taker taker) {
+            this.scope = scope;
+            this.source = page;
+            this.taker = taker;
+            for (LogCalls.Series series : page.body().series()) {
+                for (int i = 0; i < series.heads().size(); i++) {
+                    entries.add(new Entry(
+                            series.shard(), series.heads().get(i), LogVector.of(series.log(), series.first() + i)));
+                }
+            }
+        }
+
+        CompletableFuture<Void> readSome() {
+            List<Entry> some = entries.subList(taken, Math.min(entries.size(), taken + atOnce));
+            Map<Shard, List<RowHead>> byShard = new LinkedHashMap<>();
+            some.forEach(it -> byShard.computeIfAbsent(it.shard, first -> new ArrayList<>())
+                    .add(it.head));
+            Set<Shard> read = new HashSet<>();
+            found.clear();
+            bytes = 0;
+            return Async.forEach(
+                            List.copyOf(byShard.entrySet()),
+                            TABLES_AT_ONCE,
+                            it -> tables.with(
+                                            it.getKey().storage(),
+                                            table -> reads.pass(() -> readRows(table, it.getKey(), it.getValue())),
+                                            true)
+                                    .thenApply(fits -> fits && read.add(it.getKey())))
+                    .thenRun(() -> {
+                        List<Entry> ready = some.stream()
+                                .takeWhile(it -> read.contains(it.shard))
+                                .toList();
+                        atOnce = ready.size() == some.size()
+                                ? atOnce
+                                : Math.max(1, Math.max(ready.size(), some.size() / 4));
+                        ready.forEach(this::offer);
+                    });
+        }
+
+        void offer(Entry entry) {
+            // A key that has only been claimed has no state yet.
+            Optional<FeedPage.Changed> change = Optional.ofNullable(found.get(new Place(entry.shard, entry.head.key())))
+                    .filter(it -> it.row().micros() > 0);
+            hasRoom = hasRoom && taker.test(entry.position, change);
+            taken++;
+        }
+
+        /** Says false if they are too large to be read together. */
+        CompletableFuture<Boolean> readRows(TableRef table, Shard shard, List<RowHead> heads) {
+            // A replica does not know whose a shard is until that is filled.
+            if (!table.name().startsWith(scope)) {
+                return completedFuture(true);
+            }
+            if (bytes > BYTES_AT_ONCE) {
+                return completedFuture(false);
+            }
+            return documents.rows(table, keysOf(heads.stream()), BYTES_AT_ONCE).thenCompose(rows -> {
+                if (rows.isEmpty()) {
+                    return completedFuture(false);
+                }
+                rows.get().forEach(row -> keep(table, shard, row));
+                List<Key> lacking = keysOf(heads.stream()
+                        .filter(head -> rowOf(shard, head.key())
+                                .filter(it -> it.head().covers(head))
+                                .isEmpty()));
+                return fetch(table, shard, Safeguard.FEED_FETCHES_LOGGED_ROW.holds() ? lacking : List.of());
+            });
+        }
+
+        /**
+         * An entry's write may be on that replica alone, or in a copy that is not live yet. It would then show later without another
+         * entry in this log, and so never be reported.
+         */
+        CompletableFuture<Boolean> fetch(TableRef table, Shard shard, List<Key> keys) {
+            if (keys.isEmpty()) {
+                return completedFuture(true);
+            }
+            return logs.rows(source, shard, keys).thenCompose(page -> {
+                List<Row> news = page.rows().stream()
+                        .filter(row -> row.isIntact()
+                                && rowOf(shard, row.key())
+                                        .filter(it -> it.covers(row))
+                                        .isEmpty())
+                        .toList();
+                return (news.isEmpty() ? Async.done() : documents.carry(table, news)).thenApply(carried -> {
+                    news.forEach(row -> keep(table, shard, row));
+                    return page.next().isEmpty();
+                });
+            });
+        }
+
+        Optional<Row> rowOf(Shard shard, Key key) {
+            return Optional.ofNullable(found.get(new Place(shard, key))).map(FeedPage.Changed::row);
+        }
+
+        void keep(TableRef table, Shard shard, Row row) {
+            bytes += row.bytes();
+            found.put(
+                    new Place(shard, row.key()),
+                    new FeedPage.Changed(
+                            table, rowOf(shard, row.key()).map(row::merge).orElse(row)));
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package dev.decant.operations.feeds;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What one call asks of a feed.
+ *
+ * @param scope see {@link Feed#scopeFor}
+ * @param patience how long to wait for a first change
+ */
+public record FeedQuery(String scope, int segment, int segments, int limit, Duration patience) {
+    /** A segment is a share of the groups. Positions are kept by group, so consumers may change their number at any time. */
+    List<Long> shareOf(List<Long> groups) {
+        return groups.subList(
+                (int) ((long) groups.size() * segment / segments), (int) (groups.size() * (segment + 1L) / segments));
+    }
+}

@@ -1,0 +1,245 @@
+package dev.decant.operations.feeds;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.LogCalls;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.quorum.GroupLogs;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call for a feed's changes. It reads the groups that are due until it has some, and waits while none is. Before it answers that
+ * there are none, it makes sure of that in every group.
+ */
+final class FeedRead {
+    private static final int GROUPS_AT_ONCE = 16;
+
+    /** Bounds the size of an ack. */
+    private static final int GROUPS_WITH_CHANGES = 48;
+
+    /** After its patience, a call goes on for so long through entries that give no change, such as those of other tables. */
+    private static final Duration OVERTIME = Duration.ofSeconds(5);
+
+    /** Between looks that find nothing. Other tables' writes would else wake it at every sync. */
+    private static final Duration REST = Duration.ofMillis(40);
+
+    private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(500);
+
+    record Parts(ProtocolLoop loop, GroupLogs logs, ChangeReader changes, FeedStore store, ConcurrencyLimiter turns) {}
+
+    private static final class Cursor {
+        final FeedPosition stored;
+        FeedPosition position;
+        boolean hasChanges;
+        boolean isWatched;
+
+        /** Once it is being made sure of: all that this site had acknowledged. */
+        @Nullable
+        LogVector goal;
+
+        @Nullable
+        Throwable failure;
+
+        Cursor(FeedPosition stored) {
+            this.stored = stored;
+            this.position = stored;
+        }
+    }
+
+    private final Parts parts;
+    private final Feed feed;
+    private final FeedQuery query;
+    private final List<Cursor> cursors = new ArrayList<>();
+    private final Set<Cursor> due = new LinkedHashSet<>();
+    private final GatheredChanges gathered = new GatheredChanges();
+    private final long deadline;
+    private CompletableFuture<Void> woken = Async.done();
+    private boolean isMakingSure;
+
+    FeedRead(Parts parts, Feed feed, FeedQuery query, List<FeedPosition> positions) {
+        this.parts = parts;
+        this.feed = feed;
+        this.query = query;
+        this.deadline = parts.loop.nanos() + query.patience().toNanos();
+        positions.forEach(it -> cursors.add(new Cursor(it)));
+        // So that a group with a backlog cannot keep the others out of every answer.
+        Collections.rotate(cursors, parts.loop.random().nextInt(Integer.MAX_VALUE));
+        cursors.stream()
+                .filter(it -> !parts.logs.seemsQuiet(it.stored.group(), it.stored.vector()))
+                .forEach(due::add);
+    }
+
+    CompletableFuture<FeedPage> run(BooleanSupplier isWanted) {
+        return Async.repeatWhile(
+                        () -> gathered.isEmpty()
+                                && !isCaughtUp()
+                                && nanosLeft() > -OVERTIME.toNanos()
+                                && isWanted.getAsBoolean(),
+                        this::step)
+                .thenCompose(ended -> savePassedOver())
+                .thenCompose(saved -> answer());
+    }
+
+    private long nanosLeft() {
+        return deadline - parts.loop.nanos();
+    }
+
+    private boolean isCaughtUp() {
+        return isMakingSure && due.isEmpty();
+    }
+
+    private CompletableFuture<?> step() {
+        if (!due.isEmpty()) {
+            return parts.turns.pass(this::gather);
+        }
+        if (nanosLeft() > 0) {
+            return awaitEntries();
+        }
+        isMakingSure = true;
+        cursors.stream().filter(it -> it.failure == null).forEach(due::add);
+        return Async.done();
+    }
+
+    /** Once it has a change it keeps its turn, and fills the answer. */
+    private CompletableFuture<Void> gather() {
+        int[] roundsLeft = {GROUPS_AT_ONCE};
+        return readSome()
+                .thenCompose(read -> Async.repeatWhile(
+                        () -> !gathered.isEmpty() && hasRoom() && !due.isEmpty() && roundsLeft[0]-- > 0,
+                        this::readSome));
+    }
+
+    private boolean hasRoom() {
+        return gathered.size() < query.limit()
+                && !gathered.isFull()
+                && cursors.stream().filter(it -> it.hasChanges).count() < GROUPS_WITH_CHANGES;
+    }
+
+    private CompletableFuture<?> readSome() {
+        int wanted = query.limit() - gathered.size();
+        List<Cursor> some = due.stream().limit(GROUPS_AT_ONCE).toList();
+        some.forEach(due::remove);
+        return Async.map(some, cursor -> read(cursor, (wanted + some.size() - 1) / some.size()));
+    }
+
+    /** A group that fails holds up no other. Only a feed that has expired fails the whole call. */
+    private CompletableFuture<Void> read(Cursor cursor, int limit) {
+        FeedPosition from = cursor.position;
+        cursor.failure = null;
+        return goalOf(cursor)
+                .thenCompose(seat -> parts.logs.entries(
+                        from.group(), seat, new LogCalls.AskEntries(from.vector(), query.scope(), limit)))
+                .thenCompose(page -> page.body().isTooLate() ? failedFuture(expired()) : take(cursor, page))
+                .exceptionallyCompose(failure -> {
+                    cursor.failure = Async.cause(failure);
+                    return cursor.failure instanceof RequestRefused ? failedFuture(failure) : Async.done();
+                });
+    }
+
+    /** Gives the seat to read. */
+    private CompletableFuture<Integer> goalOf(Cursor cursor) {
+        if (!isMakingSure || cursor.goal != null) {
+            return completedFuture(cursor.position.seat());
+        }
+        return parts.logs
+                .present(cursor.position.group(), cursor.position.seat())
+                .thenApply(marks -> {
+                    cursor.goal = marks.body().vector();
+                    return marks.from().seat();
+                });
+    }
+
+    private CompletableFuture<Void> take(Cursor cursor, Answer<LogCalls.Entries> page) {
+        int seat = page.from().seat();
+        return parts.changes
+                .read(page, query.scope(), (entry, change) -> {
+                    if (change.isPresent() && !gathered.add(change.get(), query.limit())) {
+                        return false;
+                    }
+                    cursor.hasChanges |= change.isPresent();
+                    cursor.position = cursor.position.raise(entry, seat);
+                    return true;
+                })
+                .thenAccept(isWhole -> {
+                    if (isWhole) {
+                        cursor.position = cursor.position.raise(page.body().reached(), seat);
+                    }
+                    if (!isWhole || page.body().hasMore()) {
+                        due.add(cursor);
+                    } else if (cursor.goal != null && !cursor.position.vector().covers(cursor.goal)) {
+                        throw new Unavailable(page.from() + " is catching up, and its neighbours do not answer");
+                    }
+                });
+    }
+
+    private RequestRefused expired() {
+        return new RequestRefused(
+                RequestRefused.Kind.GONE,
+                "feed-expired",
+                "the logs no longer reach back to where feed " + feed.name()
+                        + " stands: delete it, create it again, and scan its tables");
+    }
+
+    private CompletableFuture<Void> awaitEntries() {
+        CompletableFuture<Void> next = new CompletableFuture<>();
+        woken = next;
+        parts.loop.after(Duration.ofNanos(nanosLeft()), () -> next.complete(null));
+        cursors.stream().filter(it -> !it.isWatched).forEach(this::watch);
+        return CompletableFuture.allOf(next, Async.sleep(parts.loop, REST));
+    }
+
+    private void watch(Cursor cursor) {
+        FeedPosition at = cursor.position;
+        cursor.isWatched = true;
+        (cursor.failure == null
+                        ? parts.logs.awaitEntries(at.group(), at.seat(), at.vector())
+                        : Async.sleep(parts.loop, REST_AFTER_FAILURE))
+                .thenRun(() -> {
+                    cursor.isWatched = false;
+                    if (nanosLeft() > 0) {
+                        due.add(cursor);
+                        woken.complete(null);
+                    }
+                });
+    }
+
+    /** Nobody acknowledges an empty answer, and a feed of quiet tables must not fall behind the writes of others. */
+    private CompletableFuture<Void> savePassedOver() {
+        return Async.bestEffort(parts.store.save(
+                ackOf(it -> !it.hasChanges && !it.stored.vector().covers(it.position.vector()))));
+    }
+
+    private CompletableFuture<FeedPage> answer() {
+        Optional<Throwable> failure =
+                cursors.stream().flatMap(it -> Stream.ofNullable(it.failure)).findFirst();
+        boolean isEmpty = gathered.isEmpty();
+        return isEmpty && failure.isPresent()
+                ? failedFuture(failure.get())
+                : completedFuture(new FeedPage(gathered.take(), ackOf(it -> it.hasChanges), isEmpty && isCaughtUp()));
+    }
+
+    private FeedAck ackOf(Predicate<Cursor> which) {
+        return new FeedAck(
+                feed.id(),
+                query.scope(),
+                cursors.stream().filter(which).map(it -> it.position).toList());
+    }
+}

@@ -1,0 +1,166 @@
+package dev.decant.operations.feeds;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.groups.StorageOwners;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.quorum.GroupLogs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** What clients do with this site's feeds. Any of its servers takes any call, and keeps nothing between calls that matters. */
+public final class Feeds {
+    private static final int MOST = 1000;
+    private static final int GROUPS_AT_ONCE = 64;
+
+    private final ProtocolLoop loop;
+    private final StoreClient client;
+    private final FeedStore store;
+    private final GroupLogs logs;
+    private final ChangeReader changes;
+
+    /** Bounds the memory of calls that read, however many wait. */
+    private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 8);
+
+    public Feeds(Ports ports, Limits limits, StoreClient client, Catalog catalog, Documents documents) {
+        this.loop = ports.loop();
+        this.client = client;
+        this.store = new FeedStore(ports.metadata(), limits.partitionPageLines());
+        this.logs = new GroupLogs(loop, client.quorums(), client.limits());
+        this.changes = new ChangeReader(
+                new LoggedTables(new StorageOwners(ports.metadata()), catalog, limits.cachedTables()), documents, logs);
+    }
+
+    /** It covers the writes that begin once this is done. A repeat changes nothing. */
+    public CompletableFuture<Feed> create(String name, String tablePrefix) {
+        return store.find(name)
+                .thenCompose(named -> named.feed().isPresent()
+                        ? completedFuture(named)
+                        : begin(named, new Feed(name, loop.random().nextLong(), tablePrefix)))
+                .thenApply(named -> {
+                    Feed feed =
+                            named.feed().orElseThrow(() -> new Unavailable("feed " + name + " was deleted meanwhile"));
+                    if (!feed.tablePrefix().equals(tablePrefix)) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.CONFLICT,
+                                "feed-exists",
+                                "feed " + name + " is there with another tablePrefix");
+                    }
+                    return feed;
+                });
+    }
+
+    /**
+     * It looks for a rival again after it has taken its positions. If it replaces one all the same, they are then from before that
+     * one's caller was answered, so no write is missed.
+     */
+    private CompletableFuture<FeedStore.Named> begin(FeedStore.Named free, Feed feed) {
+        return requireRoom()
+                .thenCompose(room -> presentPositions())
+                .thenCompose(positions -> store.save(new FeedAck(feed.id(), feed.tablePrefix(), positions)))
+                .thenCompose(saved -> store.find(feed.name()))
+                .thenCompose(now ->
+                        now.equals(free) ? store.write(free.then(Optional.of(feed))) : store.erasePositions(feed.id()))
+                .thenCompose(written -> store.find(feed.name()));
+    }
+
+    private CompletableFuture<Void> requireRoom() {
+        return store.all().thenAccept(all -> {
+            if (all.size() >= MOST) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT, "too-many-feeds", "this site has 1,000 feeds already");
+            }
+        });
+    }
+
+    private CompletableFuture<List<FeedPosition>> presentPositions() {
+        List<FeedPosition> positions = new ArrayList<>();
+        return client.directory()
+                .groupIds()
+                .thenCompose(this::existing)
+                .thenCompose(groups -> Async.forEach(
+                        groups,
+                        GROUPS_AT_ONCE,
+                        group -> logs.present(group, FeedPosition.first(group).seat())
+                                .thenAccept(marks -> positions.add(new FeedPosition(
+                                        group,
+                                        marks.body().vector(),
+                                        marks.from().seat())))))
+                .thenApply(asked -> positions);
+    }
+
+    private CompletableFuture<List<Long>> existing(List<Long> groups) {
+        Set<Long> found = new TreeSet<>();
+        return Async.forEach(
+                        groups,
+                        GROUPS_AT_ONCE,
+                        group -> logs.exists(group).thenApply(exists -> exists && found.add(group)))
+                .thenApply(asked -> List.copyOf(found));
+    }
+
+    public CompletableFuture<Feed> find(String name) {
+        return store.find(name)
+                .thenApply(named -> named.feed()
+                        .orElseThrow(() -> new RequestRefused(
+                                RequestRefused.Kind.NOT_FOUND, "feed-not-found", "this site has no feed " + name)));
+    }
+
+    /** By name. */
+    public CompletableFuture<List<Feed>> list() {
+        return store.all();
+    }
+
+    /** @param check sees the feed first, if there is one, and may refuse by throwing */
+    public CompletableFuture<Void> delete(String name, Consumer<Feed> check) {
+        return store.find(name).thenCompose(named -> {
+            named.feed().ifPresent(check);
+            return named.feed()
+                    .map(feed -> store.write(named.then(Optional.empty()))
+                            .thenCompose(deleted -> Async.bestEffort(store.erasePositions(feed.id()))))
+                    .orElseGet(Async::done);
+        });
+    }
+
+    /** @param isWanted whether it is still worth waiting */
+    public CompletableFuture<FeedPage> read(Feed feed, FeedQuery query, BooleanSupplier isWanted) {
+        return client.directory()
+                .groupIds()
+                .thenCompose(all -> existing(query.shareOf(all)))
+                .thenCompose(groups -> store.positions(feed.id(), query.scope(), groups))
+                .thenCompose(positions -> new FeedRead(
+                                new FeedRead.Parts(loop, logs, changes, store, turns), feed, query, positions)
+                        .run(isWanted));
+    }
+
+    /** An ack of an earlier feed of the name changes nothing. */
+    public CompletableFuture<Void> acknowledge(Feed feed, FeedAck ack) {
+        if (ack.feed() != feed.id()) {
+            return Async.done();
+        }
+        Map<Long, FeedPosition> given = new TreeMap<>();
+        ack.positions().forEach(it -> given.put(it.group(), it));
+        return store.positions(feed.id(), ack.scope(), List.copyOf(given.keySet()))
+                .thenApply(stored -> stored.stream()
+                        .map(it -> it.merge(requireNonNull(given.get(it.group()))))
+                        .toList())
+                .thenCompose(merged -> store.save(new FeedAck(feed.id(), ack.scope(), merged)));
+    }
+}

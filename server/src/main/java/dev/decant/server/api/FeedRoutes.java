@@ -1,0 +1,162 @@
+package dev.decant.server.api;
+
+import dev.decant.operations.feeds.Feed;
+import dev.decant.operations.feeds.FeedPage;
+import dev.decant.operations.feeds.FeedQuery;
+import dev.decant.operations.feeds.Feeds;
+import dev.decant.protocol.row.Row;
+import dev.decant.server.access.ReservationSecrets;
+import dev.decant.server.access.Role;
+import dev.decant.server.http.ApiCall;
+import dev.decant.server.http.Problem;
+import dev.decant.server.http.Reply;
+import dev.decant.server.http.Route;
+import dev.decant.server.http.RouteGroup;
+import dev.decant.server.http.Routes;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Feeds of changed documents. A token with a prefix makes only feeds within it, and reads only its own tables of a wider one. */
+public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements RouteGroup {
+    private static final String PATH = "/v1/feeds/{name}";
+    private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_.:-]{0,127}");
+    private static final int ACK_BYTES = 1 << 20;
+
+    record Creation(String tablePrefix) {
+        Creation {
+            if (tablePrefix == null
+                    || !(tablePrefix.isEmpty() || NAME.matcher(tablePrefix).matches())) {
+                throw new IllegalArgumentException("give \"tablePrefix\": the start of tables' names, or \"\" for all");
+            }
+        }
+    }
+
+    record Acknowledgement(String ack) {
+        Acknowledgement {
+            if (ack == null) {
+                throw new IllegalArgumentException("give \"ack\", as it came with the changes");
+            }
+        }
+    }
+
+    record Shown(String name, String tablePrefix) {
+        static Shown of(Feed feed) {
+            return new Shown(feed.name(), feed.tablePrefix());
+        }
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/feeds", Role.READER, this::list).checkingPrefixItself().in(Route.Lane.LISTING);
+        routes.put(PATH, Role.OPERATOR, this::create).checkingPrefixItself().actingOnEveryRepeat();
+        routes.delete(PATH, Role.OPERATOR, this::delete).checkingPrefixItself().actingOnEveryRepeat();
+        routes.get(PATH + "/changes", Role.READER, this::read)
+                .withQuery("segment", "segments", "limit", "wait")
+                .checkingPrefixItself()
+                .in(Route.Lane.WAITING);
+        routes.post(PATH + "/acks", Role.READER, this::acknowledge)
+                .withBodyUpTo(ACK_BYTES, "body-too-large")
+                .checkingPrefixItself()
+                .actingOnEveryRepeat();
+    }
+
+    private CompletableFuture<Reply> list(ApiCall call) {
+        return feeds.list()
+                .thenApply(all -> Reply.json(
+                        200,
+                        Map.of(
+                                "feeds",
+                                all.stream()
+                                        .filter(it -> it.scopeFor(call.grant().prefix())
+                                                .isPresent())
+                                        .map(Shown::of)
+                                        .toList())));
+    }
+
+    private CompletableFuture<Reply> create(ApiCall call) {
+        String name = nameIn(call);
+        String prefix = call.body(Creation.class).tablePrefix();
+        requireCovers(call, prefix);
+        return feeds.create(name, prefix).thenApply(feed -> Reply.json(200, Shown.of(feed)));
+    }
+
+    private CompletableFuture<Reply> delete(ApiCall call) {
+        String name = nameIn(call);
+        return feeds.delete(name, feed -> requireCovers(call, feed.tablePrefix()))
+                .thenApply(deleted -> Reply.json(200, Map.of("name", name)));
+    }
+
+    private CompletableFuture<Reply> read(ApiCall call) {
+        int segments = call.query("segments", 1, Integer.MAX_VALUE, 1);
+        int segment = call.query("segment", 0, segments - 1, 0);
+        int limit = InputValidation.limit(call);
+        Duration wait = InputValidation.waitOf(call, Duration.ZERO);
+        return feeds.find(nameIn(call))
+                .thenCompose(feed -> {
+                    String scope = feed.scopeFor(call.grant().prefix()).orElseThrow(() -> forbidden(call));
+                    return feeds.read(
+                            feed, new FeedQuery(scope, segment, segments, limit, wait), call.caller()::isConnected);
+                })
+                .thenCompose(page -> call.confirmToken()
+                        .thenCompose(stillValid -> new SignedAcks(secrets, nameIn(call)).seal(page.ack()))
+                        .thenApply(ack -> render(page, ack)));
+    }
+
+    private static Reply render(FeedPage page, String ack) {
+        DocumentJsonWriter json = new DocumentJsonWriter().add("{\"changes\":[");
+        String comma = "";
+        for (FeedPage.Changed change : page.changes()) {
+            Row row = change.row();
+            json.add(comma)
+                    .add("{\"table\":\"")
+                    .add(change.table().name())
+                    .add("\",\"tableId\":\"")
+                    .add(change.table().id());
+            json.add("\",\"key\":").addText(row.key().text()).add(",");
+            (row.isDeletion()
+                            ? json.addVersion(row.shownVersion()).add(",\"deleted\":true")
+                            : json.addVersionAndDocument(row))
+                    .add("}");
+            comma = ",";
+        }
+        return Reply.ok(json.add("],\"ack\":")
+                .addText(ack)
+                .add(",\"caughtUp\":" + page.isCaughtUp() + "}")
+                .take());
+    }
+
+    private CompletableFuture<Reply> acknowledge(ApiCall call) {
+        String text = call.body(Acknowledgement.class).ack();
+        return feeds.find(nameIn(call))
+                .thenCompose(feed -> new SignedAcks(secrets, nameIn(call))
+                        .open(text)
+                        .thenCompose(ack -> {
+                            requireCovers(call, ack.scope());
+                            return feeds.acknowledge(feed, ack).thenApply(saved -> Reply.json(200, Shown.of(feed)));
+                        }));
+    }
+
+    private static String nameIn(ApiCall call) {
+        String name = call.path("name");
+        if (!NAME.matcher(name).matches()) {
+            throw Problem.invalid("invalid-feed", "a feed's name must match " + NAME);
+        }
+        return name;
+    }
+
+    private static void requireCovers(ApiCall call, String tablePrefix) {
+        if (!call.grant().covers(tablePrefix)) {
+            throw forbidden(call);
+        }
+    }
+
+    private static Problem forbidden(ApiCall call) {
+        return new Problem(
+                403,
+                "forbidden",
+                "this token is only for tables whose names begin with "
+                        + call.grant().prefix());
+    }
+}

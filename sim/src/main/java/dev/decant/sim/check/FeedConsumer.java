@@ -1,0 +1,201 @@
+package dev.decant.sim.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.operations.feeds.FeedPage;
+import dev.decant.operations.feeds.FeedQuery;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
+import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.Async;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.SimulatedProcess;
+import dev.decant.sim.World;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+
+/**
+ * Reads one site's feed, and holds it to its promises. Each change is a read like any other. Once the feed says that it has caught up,
+ * it has reported all that its site had acknowledged. In the end it has reported the last state of every key that any site wrote since it began.
+ */
+public final class FeedConsumer {
+    static final String FEED_CHECKED = "feed-checked";
+    private static final String NAME = "f";
+
+    private record Place(TableRef table, Key key) {}
+
+    private final InvariantChecker checker;
+    private final World world;
+    private final int site;
+    private final String prefix;
+    private final List<String> tables;
+    private final Map<Place, Version> reported = new HashMap<>();
+
+    /** By table. Empty while there is no feed. */
+    private final Map<String, History.Start> createdAt = new TreeMap<>();
+
+    private long id;
+
+    public FeedConsumer(InvariantChecker checker, int site, String prefix, List<String> tables) {
+        this.checker = checker;
+        this.world = checker.deployment().world();
+        this.site = site;
+        this.prefix = prefix;
+        this.tables = tables.stream().filter(it -> it.startsWith(prefix)).toList();
+    }
+
+    public boolean hasFeed() {
+        return !createdAt.isEmpty();
+    }
+
+    public CompletableFuture<Void> create() {
+        return anyServer().ask(role -> role.feeds().create(NAME, prefix)).thenAccept(feed -> {
+            if (!hasFeed()) {
+                id = feed.id();
+                createdAt.putAll(now());
+            }
+        });
+    }
+
+    public CompletableFuture<FeedPage> read(int segment, int segments, int limit, Duration wait) {
+        SimulatedProcess<ServerRole> server = anyServer();
+        Map<String, History.Start> began = now();
+        Map<String, History.Start> since = new TreeMap<>(createdAt);
+        FeedQuery query = new FeedQuery(prefix, segment, segments, limit, wait);
+        return server.ask(role ->
+                        role.feeds().find(NAME).thenCompose(feed -> role.feeds().read(feed, query, () -> true)))
+                .whenComplete((page, failure) -> world.check(() -> {
+                    world.trace().note(server, () -> "    feed -> " + (failure == null ? page : failure.getMessage()));
+                    if (failure instanceof RequestRefused refusal) {
+                        refused(refusal);
+                    } else if (failure == null) {
+                        page.changes().forEach(change -> take(change, began));
+                        if (page.isCaughtUp() && segments == 1 && page.ack().feed() == id) {
+                            since.forEach((table, start) ->
+                                    expectAcknowledged(table, start, requireNonNull(began.get(table))));
+                        }
+                    }
+                }));
+    }
+
+    public CompletableFuture<Void> acknowledge(FeedPage page) {
+        return anyServer()
+                .ask(role ->
+                        role.feeds().find(NAME).thenCompose(feed -> role.feeds().acknowledge(feed, page.ack())));
+    }
+
+    /** Reads and acknowledges until the feed has caught up, and gives each key's last change. */
+    public CompletableFuture<Collection<Row>> drain() {
+        Map<Key, Row> rows = new TreeMap<>();
+        boolean[] isCaughtUp = {false};
+        return Async.repeatWhile(
+                        () -> !isCaughtUp[0],
+                        () -> read(0, 1, 1000, Duration.ZERO).thenCompose(page -> {
+                            isCaughtUp[0] = page.isCaughtUp();
+                            page.changes().forEach(it -> rows.merge(it.row().key(), it.row(), Row::merge));
+                            return acknowledge(page);
+                        }))
+                .thenApply(ended -> rows.values());
+    }
+
+    /** Once all has come to rest. A write that failed and landed all the same counts too. */
+    public void expectAll(RecoveryChecks ending, Map<String, Optional<Storage>> primaries) {
+        if (!hasFeed()
+                || !checker.deployment().remainingSites().contains(world.sites().get(site))) {
+            return;
+        }
+        ending.eventually(
+                "feed",
+                () -> world.await(drain().handle((rows, failure) -> failure == null || !hasFeed()
+                        ? ""
+                        : "a feed says: " + Async.cause(failure).getMessage())));
+        createdAt.forEach((table, since) -> primaries
+                .getOrDefault(table, Optional.empty())
+                .ifPresent(primary -> {
+                    Set<Version> recent = checker.history(table).versionsSince(since);
+                    for (Row row : world.backend().visible(site, primary)) {
+                        if (recent.contains(row.version())) {
+                            expect(
+                                    TableRef.of(table, checker.ownerOf(primary).incarnation()),
+                                    row.key(),
+                                    row.version());
+                        }
+                    }
+                }));
+    }
+
+    /** A feed is lost with all disks of its site's catalog, which this does not tell from any other loss. */
+    private void refused(RequestRefused refusal) {
+        if (refusal.kind() == RequestRefused.Kind.GONE
+                && checker.timesTaken(Deployment.nameOf(Event.LOG_TRIMMED)) == 0) {
+            throw new Violation("feed", "a feed has expired, though no log was trimmed");
+        }
+        createdAt.clear();
+    }
+
+    private void take(FeedPage.Changed change, Map<String, History.Start> began) {
+        Row row = change.row();
+        History.Start start = began.get(change.table().name());
+        if (start == null) {
+            throw new Violation("feed", "a feed of %s* has reported %s", prefix, change);
+        }
+        KeySpan span = new KeySpan(row.key(), KeySpan.ALL.cutAfter(row.key()));
+        checker.history(change.table().name())
+                .exported(
+                        start,
+                        change.table().incarnation().orElseThrow(),
+                        span,
+                        new KeyPage(row.isDeletion() ? List.of() : List.of(row), span.to()));
+        reported.merge(
+                new Place(change.table(), row.key()), row.version(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
+
+    private void expectAcknowledged(String table, History.Start since, History.Start until) {
+        History history = checker.history(table);
+        int incarnation = history.lastingIncarnation();
+        history.acknowledgedBetween(since, until, incarnation)
+                .forEach((key, version) -> expect(TableRef.of(table, incarnation), key, version));
+    }
+
+    /** Where more disks were lost than a group survives, their logs have gone too. */
+    private void expect(TableRef table, Key key, Version version) {
+        Version got = reported.getOrDefault(new Place(table, key), VersionFloors.NOTHING);
+        if (got.compareTo(version) >= 0) {
+            checker.paths().merge(FEED_CHECKED, 1L, Long::sum);
+        } else if (checker.excessesOf(table.name()) == 0 && !world.backend().isAbandoned(site)) {
+            throw new Violation(
+                    "feed",
+                    "the feed of %s has caught up without reporting %s/%s at %s",
+                    world.sites().get(site),
+                    table.name(),
+                    key.text(),
+                    version);
+        }
+    }
+
+    private Map<String, History.Start> now() {
+        Map<String, History.Start> starts = new TreeMap<>();
+        tables.forEach(table -> starts.put(table, checker.history(table).start(site)));
+        return starts;
+    }
+
+    private SimulatedProcess<ServerRole> anyServer() {
+        return world.random().pick(checker.deployment().serversOf(site));
+    }
+}

@@ -1,0 +1,199 @@
+package dev.decant.store.quorum;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.LogCalls;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One process's reads of groups' logs, for feeds. Any replica that votes will do, and the same one as before repeats the least. */
+public final class GroupLogs {
+    /** The next replica is asked too after this long. */
+    private static final Duration HEDGE_AFTER = Duration.ofMillis(400);
+
+    /** A silent replica holds up a feed that waits for at most twice this. */
+    private static final Duration WATCH_LASTS = Duration.ofSeconds(2);
+
+    private record Watch(LogVector since, CompletableFuture<Void> ended) {}
+
+    private final ProtocolLoop loop;
+    private final Quorums quorums;
+    private final StoreLimits limits;
+    private final Map<Long, Watch> watches = new HashMap<>();
+
+    public GroupLogs(ProtocolLoop loop, Quorums quorums, StoreLimits limits) {
+        this.loop = loop;
+        this.quorums = quorums;
+        this.limits = limits;
+    }
+
+    /** False once all sites that held the group are retired. */
+    public CompletableFuture<Boolean> exists(long group) {
+        return quorums.groups()
+                .group(group)
+                .thenCompose(view -> view.isIn(site())
+                        ? completedFuture(true)
+                        : quorums.groups().findHost(view, site()).thenApply(Optional::isPresent));
+    }
+
+    /** The marks of one replica, once it has all that this site's quorum had at the call. */
+    public CompletableFuture<Answer<ReplicaCalls.Marks>> present(long group, int seat) {
+        return quorums.askAll(group, site(), ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of()))
+                .thenApply(quorum -> quorum.stream()
+                        .filter(it -> Safeguard.FEED_COVERS_QUORUM.holds())
+                        .map(it -> it.body().vector())
+                        .reduce(LogVector.EMPTY, LogVector::raise))
+                .thenCompose(had -> askAny(
+                        group,
+                        seat,
+                        ReplicaCalls.COVER,
+                        new ReplicaCalls.Cover(
+                                had, List.of(), limits.callTimeout().dividedBy(2)),
+                        any -> true));
+    }
+
+    /** The answer is {@linkplain LogCalls.Entries#isTooLate too late} only if every replica of this site says so. */
+    public CompletableFuture<Answer<LogCalls.Entries>> entries(long group, int seat, LogCalls.AskEntries ask) {
+        return askAny(group, seat, LogCalls.ENTRIES, ask, entries -> !entries.isTooLate());
+    }
+
+    /** A page of the rows behind entries, from the run that gave them. Another may have lost them, and not their copies elsewhere. */
+    public CompletableFuture<ReplicaCalls.Found> rows(Answer<?> source, Shard shard, List<Key> keys) {
+        return quorums.peers()
+                .call(
+                        source.from(),
+                        LogCalls.LOGGED_ROWS,
+                        new ReplicaCalls.Read(shard, keys, false),
+                        limits.callTimeout())
+                .thenApply(answer -> {
+                    if (answer.voice().run() != source.voice().run()) {
+                        throw new Unavailable(source.from() + " has started anew");
+                    }
+                    return answer.body();
+                });
+    }
+
+    /** Whether a replica is being watched, and has not told of anything beyond the vector. It only saves calls. */
+    public boolean seemsQuiet(long group, LogVector since) {
+        Watch watch = watches.get(group);
+        return watch != null && since.covers(watch.since);
+    }
+
+    /** Done when the group is worth another look. It never fails, and all who wait share one call. */
+    public CompletableFuture<Void> awaitEntries(long group, int seat, LogVector since) {
+        if (seemsQuiet(group, since)) {
+            return requireNonNull(watches.get(group)).ended;
+        }
+        Watch watch = new Watch(since, new CompletableFuture<>());
+        watches.put(group, watch);
+        candidates(group, seat)
+                .thenCompose(holders -> quorums.peers()
+                        .call(
+                                holders.get(0),
+                                LogCalls.AWAIT_ENTRIES,
+                                new LogCalls.AwaitEntries(since, WATCH_LASTS),
+                                WATCH_LASTS.multipliedBy(2)))
+                .whenComplete((answer, failure) -> {
+                    watches.remove(group, watch);
+                    watch.ended.complete(null);
+                });
+        return watch.ended;
+    }
+
+    private String site() {
+        return quorums.peers().site();
+    }
+
+    /** Those in that seat first. */
+    private CompletableFuture<List<Holder>> candidates(long group, int seat) {
+        return quorums.groups()
+                .group(group)
+                .thenCompose(view -> (view.isIn(site())
+                                ? completedFuture(site())
+                                : quorums.groups().hostOf(view, site()))
+                        .thenApply(host -> view.candidatesIn(host).stream()
+                                .sorted(Comparator.comparingInt(it -> Math.floorMod(it.seat() - seat, view.seats())))
+                                .toList()));
+    }
+
+    private <Q extends Record, A extends Record> CompletableFuture<Answer<A>> askAny(
+            long group, int seat, Call<Q, A> call, Q request, Predicate<A> willDo) {
+        return candidates(group, seat).thenCompose(holders -> {
+            Search<A> search = new Search<>(
+                    group,
+                    holders,
+                    holder -> quorums.peers().call(holder, call, request, limits.callTimeout()),
+                    willDo);
+            search.askNext();
+            return search.found;
+        });
+    }
+
+    /** Asks one replica after another until an answer will do. If all answer and none will, the last is the result. */
+    private final class Search<A> {
+        final CompletableFuture<Answer<A>> found = new CompletableFuture<>();
+        final long group;
+        final List<Holder> holders;
+        final Function<Holder, CompletableFuture<Answer<A>>> ask;
+        final Predicate<A> willDo;
+        final List<Throwable> failures = new ArrayList<>();
+        int asked;
+        int heard;
+
+        Search(
+                long group,
+                List<Holder> holders,
+                Function<Holder, CompletableFuture<Answer<A>>> ask,
+                Predicate<A> willDo) {
+            this.group = group;
+            this.holders = holders;
+            this.ask = ask;
+            this.willDo = willDo;
+        }
+
+        void askNext() {
+            if (!found.isDone() && asked < holders.size()) {
+                Holder holder = holders.get(asked++);
+                loop.after(HEDGE_AFTER, this::askNext);
+                Async.call(() -> ask.apply(holder)).whenComplete(this::hear);
+            }
+        }
+
+        void hear(Answer<A> answer, @Nullable Throwable failure) {
+            boolean isLast = ++heard == holders.size();
+            if (failure != null) {
+                failures.add(failure);
+                quorums.groups().doubt(group);
+            }
+            if (failure == null && (willDo.test(answer.body()) || (isLast && failures.isEmpty()))) {
+                found.complete(answer);
+            } else if (isLast) {
+                found.completeExceptionally(failures.get(0));
+            } else {
+                askNext();
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.decant.store.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Handlers;
+import dev.decant.store.call.LogCalls;
+import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.LogVector;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Answers {@link LogCalls}. */
+final class LogAnswers {
+    private record Waiter(LogVector since, CompletableFuture<Call.Nothing> woken) {}
+
+    private final Core core;
+    private final Set<Waiter> waiting = new LinkedHashSet<>();
+
+    LogAnswers(Core core) {
+        this.core = core;
+    }
+
+    void serve(Handlers handlers) {
+        handlers.on(LogCalls.ENTRIES, (site, ask) -> entries(ask));
+        handlers.on(LogCalls.AWAIT_ENTRIES, (site, await) -> await(await));
+        handlers.on(LogCalls.LOGGED_ROWS, (site, read) -> core.read(snapshot -> rows(snapshot, read)));
+        core.queue().afterEachSync(commit -> wake(waiter -> hasLoggedBeyond(waiter.since)));
+    }
+
+    void close() {
+        wake(waiter -> true);
+    }
+
+    private CompletableFuture<LogCalls.Entries> entries(LogCalls.AskEntries ask) {
+        return hasLoggedBeyond(ask.since()) || !ask.since().covers(core.state().trimmed())
+                ? core.read(
+                        snapshot -> new EntryReader(snapshot, ask, core.limits().pageBytes()).read())
+                : completedFuture(new LogCalls.Entries(List.of(), core.state().vector(), false, false));
+    }
+
+    private boolean hasLoggedBeyond(LogVector since) {
+        return core.state().heldLogs().stream()
+                .anyMatch(log -> since.at(log) < core.state().vector().at(log));
+    }
+
+    private CompletableFuture<Call.Nothing> await(LogCalls.AwaitEntries await) {
+        if (hasLoggedBeyond(await.since())) {
+            return completedFuture(Call.NOTHING);
+        }
+        if (waiting.size() >= core.limits().coversAtOnce()) {
+            throw new Unavailable("too many feeds wait for its log");
+        }
+        Waiter waiter = new Waiter(await.since(), new CompletableFuture<>());
+        waiting.add(waiter);
+        core.after(await.patience(), () -> wake(waiter));
+        return waiter.woken;
+    }
+
+    private void wake(Predicate<Waiter> isDue) {
+        if (!waiting.isEmpty()) {
+            waiting.stream().filter(isDue).toList().forEach(this::wake);
+        }
+    }
+
+    private void wake(Waiter waiter) {
+        waiting.remove(waiter);
+        waiter.woken.complete(Call.NOTHING);
+    }
+
+    private ReplicaCalls.Found rows(Snapshot snapshot, ReplicaCalls.Read read) {
+        List<Row> rows = new ArrayList<>();
+        long room = core.limits().pageBytes();
+        for (Key key : read.keys()) {
+            if (room <= 0) {
+                return new ReplicaCalls.Found(rows, List.of(), Optional.of(key));
+            }
+            Optional<Row> row = snapshot.get(read.shard(), key);
+            row.ifPresent(rows::add);
+            room -= row.isPresent() ? Rows.weight(row.get()) : 0;
+        }
+        return new ReplicaCalls.Found(rows, List.of(), Optional.empty());
+    }
+}
