@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             IdleBench.class,
             WearBench.class,
             RequestsBench.class,
+            ReadsBench.class,
             YcsbBench.class,
             SizeBench.class,
             NodeBench.class

@@ -14,6 +14,9 @@ public enum ViolationKind {
     REFUSED_WRITE_LANDED("a 4xx changes nothing, and bad input gets one"),
     TABLE_VANISHED("a table is there until it is deleted"),
     SCANNED_TWICE("a scan shows a key once"),
+    NOT_AT_LEAST("a read that names a version returns that one, or a later one"),
+    OUT_OF_ORDER("a listing shows the keys with its prefix once each, in order"),
+    CHANGE_NOT_REPORTED("a feed reports every changed key before it has caught up"),
     BATCH_ORDER("a batch's operations on one key apply in order"),
     TOO_LITTLE("a run proves nothing unless enough happened in it");
 

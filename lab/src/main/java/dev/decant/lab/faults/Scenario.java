@@ -8,6 +8,7 @@ import dev.decant.lab.faults.scenario.DestinationScenarios;
 import dev.decant.lab.faults.scenario.DiskScenarios;
 import dev.decant.lab.faults.scenario.GhostPromotion;
 import dev.decant.lab.faults.scenario.NetworkScenarios;
+import dev.decant.lab.faults.scenario.OrderedReads;
 import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
@@ -51,6 +52,7 @@ public enum Scenario {
     BACKLOG(ScenarioClusterShape.REPLICAS, BacklogScenarios::backlog),
     RUSH(ScenarioClusterShape.REPLICAS, BacklogScenarios::rush),
     SITE_REBOOT(ScenarioClusterShape.REPLICAS, SiteReboot::run),
+    READS(ScenarioClusterShape.REPLICAS, OrderedReads::run),
     FLAPPING(ScenarioClusterShape.RINGS, NetworkScenarios::flapping),
     CLOCKS(ScenarioClusterShape.RINGS, NetworkScenarios::clocks),
     NEW_CREDENTIALS(ScenarioClusterShape.SECURE, CredentialChange::run),

@@ -46,6 +46,20 @@ class ApiIT {
     }
 
     @Nested
+    class Reads extends ReadCases {
+        Reads() {
+            super(sites);
+        }
+    }
+
+    @Nested
+    class Feeds extends FeedCases {
+        Feeds() {
+            super(sites);
+        }
+    }
+
+    @Nested
     class Moves extends MoveCases {
         Moves() {
             super(sites);

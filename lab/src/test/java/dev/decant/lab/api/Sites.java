@@ -67,8 +67,11 @@ final class Sites {
 
     /** Returns once it is usable in every site. */
     String create(String table, int shards) {
-        first().put("/v1/tables/" + table, "{'placement':'hot','shards':" + shards + "}")
-                .expect(202);
+        return create(table, "{'placement':'hot','shards':" + shards + "}");
+    }
+
+    String create(String table, String body) {
+        first().put("/v1/tables/" + table, body).expect(202);
         servers.forEach(
                 server -> await(() -> server.get("/v1/tables/" + table).json(), it -> it.hasNonNull("primary")));
         return table;

@@ -7,7 +7,6 @@ import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
@@ -15,9 +14,9 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
-import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
+import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -142,9 +141,11 @@ public final class FeedConsumer {
 
     /** A feed is lost with all disks of its site's catalog, which this does not tell from any other loss. */
     private void refused(RequestRefused refusal) {
-        if (refusal.kind() == RequestRefused.Kind.GONE
-                && checker.timesTaken(Deployment.nameOf(Event.LOG_TRIMMED)) == 0) {
-            throw new Violation("feed", "a feed has expired, though no log was trimmed");
+        StoreLimits limits = world.nodes().shape().limits();
+        boolean areLogsLong = limits.logBytes() > StoreLimits.STANDARD.pageBytes()
+                && limits.logLasts().equals(StoreLimits.STANDARD.logLasts());
+        if (refusal.kind() == RequestRefused.Kind.GONE && areLogsLong) {
+            throw new Violation("feed", "a feed has expired, though logs last for days");
         }
         createdAt.clear();
     }
