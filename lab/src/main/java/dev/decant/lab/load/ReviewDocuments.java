@@ -116,8 +116,8 @@ public final class ReviewDocuments {
     }
 
     private static void prose(ByteBuffer out, SplittableRandom random, int characters) {
+        int at = out.arrayOffset() + out.position();
         byte[] bytes = out.array();
-        int at = out.position();
         for (int left = characters; left > 0; left--) {
             int slot = random.nextInt(WORDS.length) * SLOT;
             System.arraycopy(SLOTS, slot, bytes, at, SLOT);
@@ -129,7 +129,7 @@ public final class ReviewDocuments {
             }
             bytes[at++] = ' ';
         }
-        out.position(at);
+        out.position(at - out.arrayOffset());
     }
 
     private static byte[] slots() {
