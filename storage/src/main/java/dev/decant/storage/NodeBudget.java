@@ -38,7 +38,7 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
         fromMemory = lookups.withTag("from", "memory");
         fromFiles = lookups.withTag("from", "files");
         var ingested = Counter.builder("decant.storage.ingested.bytes")
-                .description("What copies have brought, before compression")
+                .description("What copies have brought")
                 .withRegistry(meters);
         ingestedAsFiles = ingested.withTag("as", "files");
         ingestedAsWrites = ingested.withTag("as", "writes");

@@ -60,8 +60,7 @@ public final class FillChunks {
         Shard from = Shard.of(pass.from(), rest.from());
         Shard to = Shard.of(pass.to(), rest.from());
         HashRange range = rest.within(from.range()).within(to.range());
-        Optional<WorkPriority> pace =
-                Optional.of(!loads && priority == WorkPriority.MOVE ? WorkPriority.VERIFY : priority);
+        Optional<WorkPriority> pace = Optional.of(loads ? priority : priority.onceBegun());
         int turn = Math.floorMod(pass.to().id().hashCode(), Group.FULL_SEATS)
                 + pass.to().runOf(rest.from())
                 + (loads ? 0 : 1);

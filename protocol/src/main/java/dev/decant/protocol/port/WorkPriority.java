@@ -29,4 +29,9 @@ public enum WorkPriority implements Coded {
     public int code() {
         return code;
     }
+
+    /** For the later stages of a fill, which new fills must not hold up. */
+    public WorkPriority onceBegun() {
+        return this == MOVE ? VERIFY : this;
+    }
 }

@@ -215,10 +215,19 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
      * kinds often have many cells of one version, for which 32 bits would not do.
      */
     private long fingerprint() {
-        return is(DELETION) || is(DOCUMENT) || is(SALTED_DOCUMENT)
-                ? ((long) cell.length << Integer.SIZE)
-                        | Integer.toUnsignedLong(ByteBuffer.wrap(cell).getInt(CHECKSUM_AT))
-                : Key.digest(cell);
+        ByteBuffer all = ByteBuffer.wrap(cell);
+        return isPlain(all) ? fingerprintOfPlain(all) : Key.digest(cell);
+    }
+
+    /** Whether the cell is a document or a deletion, and nothing more. */
+    public static boolean isPlain(ByteBuffer cell) {
+        int kind = cell.remaining() > KIND_AT ? cell.get(cell.position() + KIND_AT) : -1;
+        return kind == DELETION || kind == DOCUMENT || kind == SALTED_DOCUMENT;
+    }
+
+    public static long fingerprintOfPlain(ByteBuffer cell) {
+        return ((long) cell.remaining() << Integer.SIZE)
+                | Integer.toUnsignedLong(cell.getInt(cell.position() + CHECKSUM_AT));
     }
 
     /** Restores can give two texts one version. Then the store keeps the greater bytes, and so must every copy. */

@@ -51,6 +51,11 @@ record SmallStoreLimits(
         return 2 * largeRowBytes();
     }
 
+    @Override
+    public int partBytes() {
+        return Math.min(pageBytes / 3, StoreLimits.super.partBytes());
+    }
+
     /** Slow streams are cheaper, and leave a write on just two disks for longer. */
     private static SmallStoreLimits draw(SeededRandom random) {
         StoreLimits real = StoreLimits.STANDARD;

@@ -42,6 +42,8 @@ final class Database {
     private final DiskProfile profile;
     private final DBOptions options;
     private final Options rowOptions;
+    private final Options hotOptions;
+    private final Options coldOptions;
     private final List<ColumnFamilyHandle> handles = new ArrayList<>();
     private final RocksDB rocks;
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -55,6 +57,8 @@ final class Database {
         this.profile = profile;
         options = engine.databaseOptions().setCreateIfMissing(isNew).setCreateMissingColumnFamilies(isNew);
         rowOptions = new Options(options, engine.optionsOf(Column.ROWS, profile));
+        hotOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.HOT));
+        coldOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.COLD));
         List<ColumnFamilyDescriptor> columns = new ArrayList<>();
         columns.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, engine.ownOptions()));
         columns.add(new ColumnFamilyDescriptor("rows".getBytes(UTF_8), engine.optionsOf(Column.ROWS, profile)));
@@ -79,6 +83,11 @@ final class Database {
     /** For files of rows that are built or read outside the database. They last as long as a {@link #use}. */
     Options rowOptions() {
         return rowOptions;
+    }
+
+    /** The same, for a file that another replica will take. */
+    Options rowOptions(boolean cold) {
+        return cold ? coldOptions : hotOptions;
     }
 
     /** The column that the disk keeps for itself. */
@@ -207,6 +216,8 @@ final class Database {
 
     private void closeOptions() {
         rowOptions.close();
+        hotOptions.close();
+        coldOptions.close();
         options.close();
     }
 }

@@ -3,12 +3,14 @@ package dev.decant.storage.disk;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.store.port.Disk.Column;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.Range;
@@ -29,17 +31,47 @@ record KeyRange(Column column, byte[] from, byte[] to) {
     /** A row's storage, its kind and its hash. */
     private static final int BYTES_UP_TO_KEY = 25;
 
+    private static final int KEY_BYTES = 4 << 10;
+    private static final int VALUE_BYTES = 20 << 10;
+
+    /** For a thread's scans in place. A larger key or value gets an array. */
+    private static final ThreadLocal<ByteBuffer> BUFFER =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(KEY_BYTES + VALUE_BYTES));
+
     boolean isEmpty() {
         return Arrays.compareUnsigned(from, to) >= 0;
     }
 
     /** Of the snapshot, or else of the present. */
     void scan(Database database, @Nullable Snapshot snapshot, BiPredicate<byte[], byte[]> visitor) {
-        visit(database, snapshot, rows -> rows.seek(from), RocksIterator::next, visitor);
+        visit(
+                database,
+                snapshot,
+                rows -> rows.seek(from),
+                RocksIterator::next,
+                rows -> visitor.test(rows.key(), rows.value()));
     }
 
     void scanDown(Database database, Snapshot snapshot, BiPredicate<byte[], byte[]> visitor) {
-        visit(database, snapshot, RocksIterator::seekToLast, RocksIterator::prev, visitor);
+        visit(
+                database,
+                snapshot,
+                RocksIterator::seekToLast,
+                RocksIterator::prev,
+                rows -> visitor.test(rows.key(), rows.value()));
+    }
+
+    void scanInPlace(Database database, Snapshot snapshot, BiPredicate<ByteBuffer, ByteBuffer> visitor) {
+        ByteBuffer key = BUFFER.get().slice(0, KEY_BYTES);
+        ByteBuffer value = BUFFER.get().slice(KEY_BYTES, VALUE_BYTES);
+        visit(
+                database,
+                snapshot,
+                rows -> rows.seek(from),
+                RocksIterator::next,
+                rows -> visitor.test(
+                        rows.key(key.clear()) <= KEY_BYTES ? key : ByteBuffer.wrap(rows.key()),
+                        rows.value(value.clear()) <= VALUE_BYTES ? value : ByteBuffer.wrap(rows.value())));
     }
 
     /** The rows of tables are only passed through, but for those of one hash, which clients list again and again. */
@@ -54,7 +86,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
             @Nullable Snapshot snapshot,
             Consumer<RocksIterator> begin,
             Consumer<RocksIterator> step,
-            BiPredicate<byte[], byte[]> visitor) {
+            Predicate<RocksIterator> visitor) {
         if (isEmpty()) {
             database.requireUsable();
             return;
@@ -69,7 +101,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
                                     .setIterateUpperBound(end)
                                     .setIterateLowerBound(start)
                                     .setFillCache(isWorthCaching(database)))) {
-                for (begin.accept(rows); rows.isValid() && visitor.test(rows.key(), rows.value()); step.accept(rows)) {
+                for (begin.accept(rows); rows.isValid() && visitor.test(rows); step.accept(rows)) {
                     database.requireUsable();
                 }
                 // An iterator that meets a damaged block just ends.

@@ -5,6 +5,7 @@ import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.port.FileImages;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,6 +136,11 @@ final class RocksDisk implements Disk {
     @Override
     public StagedFile stage(List<Disk.Entry> entries) {
         return staging.stage(entries);
+    }
+
+    @Override
+    public FileImages images() {
+        return new RocksImages(database, staging);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.decant.storage.disk;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskSnapshot;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -52,6 +53,16 @@ final class RocksSnapshot implements DiskSnapshot {
         enter();
         try {
             new KeyRange(column, from, to).scan(database, snapshot, visitor);
+        } finally {
+            leave();
+        }
+    }
+
+    @Override
+    public void scanInPlace(Column column, byte[] from, byte[] to, BiPredicate<ByteBuffer, ByteBuffer> visitor) {
+        enter();
+        try {
+            new KeyRange(column, from, to).scanInPlace(database, snapshot, visitor);
         } finally {
             leave();
         }

@@ -1,8 +1,10 @@
 package dev.decant.storage.disk;
 
+import dev.decant.os.GentleWrites;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.Disk.Column;
+import dev.decant.store.port.FileImages;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,13 +14,12 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.SstFileReader;
-import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 
@@ -62,8 +63,7 @@ final class Staging {
             bytes += entry.key().length + entry.value().length;
         }
         requireRoomFor(bytes);
-        // An ingest links the file. If a name came again after a crash, writing to it would change the database.
-        Path file = database.folder().resolve(FOLDER).resolve(UUID.randomUUID() + ".staged");
+        Path file = newName();
         database.run(rocks -> {
             try (EnvOptions smooth = new EnvOptions().setBytesPerSync(BYTES_WRITTEN_AT_ONCE);
                     SstFileWriter out = new SstFileWriter(smooth, database.rowOptions())) {
@@ -75,6 +75,26 @@ final class Staging {
             }
         });
         return new Staged(this, file, bytes);
+    }
+
+    /** @param check refuses the file by throwing */
+    Disk.StagedFile stage(List<byte[]> image, Consumer<Path> check) {
+        long bytes = FileImages.bytesOf(image);
+        requireRoomFor(bytes);
+        Staged staged = new Staged(this, newName(), bytes);
+        database.run(rocks -> GentleWrites.create(staged.file, image));
+        try {
+            check.accept(staged.file);
+            return staged;
+        } catch (Unavailable refusal) {
+            staged.discard();
+            throw refusal;
+        }
+    }
+
+    /** An ingest links the file. If a name came again after a crash, writing to it would change the database. */
+    private Path newName() {
+        return database.folder().resolve(FOLDER).resolve(UUID.randomUUID() + ".staged");
     }
 
     /** RocksDB ingests no file that spans a key of a write buffer. */
@@ -119,19 +139,8 @@ final class Staging {
 
     private void addAll(List<Staged> all, WriteBatch batch) throws RocksDBException {
         for (Staged staged : all) {
-            addFile(staged.file, batch);
-        }
-    }
-
-    private void addFile(Path file, WriteBatch batch) throws RocksDBException {
-        try (SstFileReader reader = new SstFileReader(database.rowOptions());
-                ReadOptions once = new ReadOptions()) {
-            reader.open(file.toString());
-            try (SstFileReaderIterator in = reader.newIterator(once.setFillCache(false))) {
-                for (in.seekToFirst(); in.isValid(); in.next()) {
-                    batch.put(database.handle(Column.ROWS), in.key(), in.value());
-                }
-                in.status();
+            for (Disk.Entry entry : RocksImages.entriesOf(staged.file)) {
+                batch.put(database.handle(Column.ROWS), entry.key(), entry.value());
             }
         }
     }

@@ -161,4 +161,42 @@ abstract class DiskContract {
         restart(true);
         assertThat(disks().note().map(Rows::text)).contains("last");
     }
+
+    @Test
+    void anImageIsIngestedOrTakenApartButNotOutsideItsBounds() {
+        Disk disk = open();
+        List<Disk.Entry> entries = Rows.entries("b", 300);
+        List<byte[]> image = offLoop(() -> Rows.image(disk, entries, 10_000));
+        assertThat(image).hasSizeGreaterThan(1).allMatch(it -> it.length <= 10_000);
+        assertThat(Rows.of(offLoop(() -> disk.images().entriesOf(image)))).isEqualTo(Rows.of(entries));
+        assertThatThrownBy(() ->
+                        offLoop(() -> disk.images().stage(image, entries.get(1).key(), Rows.LAST)))
+                .hasMessageContaining("other keys");
+        assertThatThrownBy(() -> offLoop(() ->
+                        disk.images().stage(image, Rows.FIRST, entries.get(299).key())))
+                .hasMessageContaining("other keys");
+
+        await(disk.ingest(List.of(
+                offLoop(() -> disk.images().stage(image, entries.get(0).key(), Rows.LAST)))));
+        assertThat(rows(disk)).isEqualTo(Rows.of(entries));
+    }
+
+    @Test
+    void aScanInPlaceShowsEntriesOfAnySizeAndChangesNone() {
+        Disk disk = open();
+        Map<String, String> all = Map.of("a", "1", "b".repeat(9000), "", "c", "2".repeat(90_000), "d", "33");
+        all.forEach((key, value) -> await(disk.write(Rows.put(key, value))));
+        List<Disk.Entry> seen = new ArrayList<>();
+        try (DiskSnapshot snapshot = disk.snapshot()) {
+            offLoop(() -> {
+                snapshot.scanInPlace(Column.ROWS, Rows.FIRST, Rows.LAST, (key, value) -> {
+                    seen.add(Disk.Entry.copyOf(key, value));
+                    key.put(0, (byte) 'z');
+                    return true;
+                });
+                return seen;
+            });
+        }
+        assertThat(Rows.of(seen)).isEqualTo(all).isEqualTo(rows(disk));
+    }
 }

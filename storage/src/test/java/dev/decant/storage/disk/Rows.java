@@ -6,6 +6,8 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.port.FileImages;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -69,5 +71,12 @@ final class Rows {
         List<Disk.Entry> entries = new ArrayList<>();
         snapshot.scan(Column.ROWS, FIRST, LAST, (key, value) -> entries.add(new Disk.Entry(key, value)));
         return of(entries);
+    }
+
+    static List<byte[]> image(Disk disk, List<Disk.Entry> entries, int partBytes) {
+        try (FileImages.Builder file = disk.images().builder(true)) {
+            entries.forEach(it -> file.add(ByteBuffer.wrap(it.key()), ByteBuffer.wrap(it.value())));
+            return file.finish(partBytes);
+        }
     }
 }

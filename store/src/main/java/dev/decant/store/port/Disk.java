@@ -1,5 +1,6 @@
 package dev.decant.store.port;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,15 @@ public interface Disk {
         STATE
     }
 
-    record Entry(byte[] key, byte[] value) {}
+    record Entry(byte[] key, byte[] value) {
+        /** Takes all that remains of the two. */
+        public static Entry copyOf(ByteBuffer key, ByteBuffer value) {
+            Entry entry = new Entry(new byte[key.remaining()], new byte[value.remaining()]);
+            key.get(entry.key);
+            value.get(entry.value);
+            return entry;
+        }
+    }
 
     /** A file of rows that is not part of the disk yet. A restart discards it. */
     interface StagedFile {
@@ -39,6 +48,10 @@ public interface Disk {
      * On a disk that is nearly full it may refuse, with {@code Unavailable}.
      */
     StagedFile stage(List<Entry> entries);
+
+    default FileImages images() {
+        return new PlainImages(this);
+    }
 
     /**
      * Keys of {@link Column#ROWS} that a file of these ascending keys had better not span, as it would cost more than writing its

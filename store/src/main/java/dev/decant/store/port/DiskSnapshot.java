@@ -1,5 +1,6 @@
 package dev.decant.store.port;
 
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 
@@ -12,6 +13,18 @@ public interface DiskSnapshot extends AutoCloseable {
 
     /** The same keys, the greatest first. */
     void scanDown(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
+
+    /**
+     * Like {@link #scan}, in buffers that begin at 0 and may be used again for the next entry. The visitor may change them, and must
+     * not begin another such scan.
+     */
+    default void scanInPlace(Disk.Column column, byte[] from, byte[] to, BiPredicate<ByteBuffer, ByteBuffer> visitor) {
+        scan(
+                column,
+                from,
+                to,
+                (key, value) -> visitor.test(ByteBuffer.wrap(key.clone()), ByteBuffer.wrap(value.clone())));
+    }
 
     @Override
     void close();

@@ -41,6 +41,16 @@ public interface StoreLimits {
         return 8 << 20;
     }
 
+    /** A piece crosses the network in calls of this size, so that no loop spends long on one. */
+    default int partBytes() {
+        return 240 << 10;
+    }
+
+    /** How long one receiver may have a piece to itself, before the next gets it too. */
+    default Duration receiversTurn() {
+        return Duration.ofMillis(100);
+    }
+
     /** The rows that one digest of a fill's verification stands for. */
     default int leafRows() {
         return 32;

@@ -3,6 +3,7 @@ package dev.decant.store.port;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -21,6 +22,11 @@ public interface Workers {
 
     /** Runs a short piece of work once the budget and any hold allow, however long that takes, and charges for it. */
     <T> CompletableFuture<T> paced(WorkPriority priority, Supplier<T> work);
+
+    /** {@link #paced} if there is a priority, and else {@link #now}. */
+    default <T> CompletableFuture<T> at(Optional<WorkPriority> pace, Supplier<T> work) {
+        return pace.isPresent() ? paced(pace.get(), work) : now(work);
+    }
 
     /** Takes what operators have said of background work, and tells how the cores are spent. */
     NodeLoad follow(BackgroundPolicy policy);

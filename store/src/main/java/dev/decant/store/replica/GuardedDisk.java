@@ -7,6 +7,8 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.port.FileImages;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +58,26 @@ final class GuardedDisk {
         return blocking(() -> disk.stage(entries));
     }
 
+    FileImages images() {
+        FileImages images = disk.images();
+        return new FileImages() {
+            @Override
+            public FileImages.Builder builder(boolean cold) {
+                return blocking(() -> images.builder(cold));
+            }
+
+            @Override
+            public Disk.StagedFile stage(List<byte[]> image, byte[] from, byte[] to) {
+                return blocking(() -> images.stage(image, from, to));
+            }
+
+            @Override
+            public List<Disk.Entry> entriesOf(List<byte[]> image) {
+                return images.entriesOf(image);
+            }
+        };
+    }
+
     void reclaim(Layout.Span span) {
         whileOpen(() -> disk.reclaim(Disk.Column.ROWS, span.from(), span.to()));
     }
@@ -96,6 +118,14 @@ final class GuardedDisk {
             public void scan(Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
                 if (Arrays.compareUnsigned(from, to) < 0) {
                     run(() -> snapshot.scan(column, from, to, visitor));
+                }
+            }
+
+            @Override
+            public void scanInPlace(
+                    Disk.Column column, byte[] from, byte[] to, BiPredicate<ByteBuffer, ByteBuffer> visitor) {
+                if (Arrays.compareUnsigned(from, to) < 0) {
+                    run(() -> snapshot.scanInPlace(column, from, to, visitor));
                 }
             }
 

@@ -6,6 +6,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Version;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 
 /**
@@ -93,7 +95,11 @@ final class Layout {
     /** @param next absent once the shard is done */
     record BackstopCursor(@Tag(1) Shard shard, @Tag(2) Optional<Key> next) {}
 
-    record Span(byte[] from, byte[] to) {}
+    record Span(byte[] from, byte[] to) {
+        boolean hasAnyOf(NavigableSet<byte[]> keys) {
+            return !keys.subSet(from, to).isEmpty();
+        }
+    }
 
     private Layout() {}
 
@@ -107,12 +113,16 @@ final class Layout {
 
     /** All that the shard has in ROWS. */
     static List<Span> spans(Shard shard) {
-        Key from = Key.first(shard.range().from());
-        Key to = Key.first(shard.range().to());
+        return spans(shard, KeySpan.of(shard.range()));
+    }
+
+    /** Where the rows of those keys lie, where their cells do, and where their deadlines may. */
+    static List<Span> spans(Shard shard, KeySpan keys) {
+        KeySpan all = KeySpan.of(shard.range());
         return List.of(
-                new Span(rowKey(shard, from), rowKey(shard, to)),
-                new Span(cellKey(shard, from), cellKey(shard, to)),
-                new Span(key(shard, DEADLINE, from), key(shard, DEADLINE, to)));
+                new Span(rowKey(shard, keys.from()), rowKey(shard, keys.to())),
+                new Span(cellKey(shard, keys.from()), cellKey(shard, keys.to())),
+                new Span(key(shard, DEADLINE, all.from()), key(shard, DEADLINE, all.to())));
     }
 
     /** The row's entry in the index of deadlines, if it has one. Whatever stores a row stores this with it. */
@@ -152,9 +162,7 @@ final class Layout {
     }
 
     static Key keyOf(byte[] rowKey) {
-        return new Key(
-                ByteBuffer.wrap(rowKey).getLong(STORAGE_BYTES + 1),
-                new String(rowKey, KEY_AT, rowKey.length - KEY_AT, UTF_8));
+        return new Key(hashOf(ByteBuffer.wrap(rowKey)), new String(rowKey, KEY_AT, rowKey.length - KEY_AT, UTF_8));
     }
 
     static byte[] value(StoredRow stored) {
@@ -187,18 +195,56 @@ final class Layout {
     }
 
     private static int flags(byte[] value) {
-        if ((value[0] & ~KNOWN_FLAGS) != 0) {
+        return known(value[0]);
+    }
+
+    private static int known(byte flags) {
+        if ((flags & ~KNOWN_FLAGS) != 0) {
             throw new Unavailable("a row was stored by a later release of Decant");
         }
-        return value[0];
+        return flags;
     }
 
     private static long micros(byte[] value) {
-        return ByteBuffer.wrap(value).getLong(1);
+        return micros(ByteBuffer.wrap(value));
+    }
+
+    static long micros(ByteBuffer value) {
+        return value.getLong(1);
     }
 
     private static long claim(byte[] value) {
-        return (flags(value) & CLAIMED) == 0 ? 0 : ByteBuffer.wrap(value).getLong(1 + Long.BYTES);
+        return claim(ByteBuffer.wrap(value));
+    }
+
+    static long claim(ByteBuffer value) {
+        return (known(value.get(0)) & CLAIMED) == 0 ? 0 : value.getLong(1 + Long.BYTES);
+    }
+
+    static long hashOf(ByteBuffer rowKey) {
+        return rowKey.getLong(STORAGE_BYTES + 1);
+    }
+
+    static void narrowToText(ByteBuffer rowKey) {
+        rowKey.position(KEY_AT);
+    }
+
+    /** False if the cell lies apart. */
+    static boolean narrowToCell(ByteBuffer value) {
+        int flags = known(value.get(0));
+        value.position(restAt(flags));
+        return (flags & APART) == 0;
+    }
+
+    /** How the keys of its rows begin. */
+    static byte[] storageOf(Shard shard) {
+        return putStorage(ByteBuffer.allocate(STORAGE_BYTES), shard.storage()).array();
+    }
+
+    /** Turns a row into one of that storage, which only a fill has brought. */
+    static void makeUnlogged(byte[] storage, ByteBuffer rowKey, ByteBuffer value) {
+        rowKey.put(0, storage);
+        value.put(0, (byte) (value.get(0) | UNLOGGED | NEVER_LOGGED));
     }
 
     static StoredRow.Logged logged(byte[] value) {

@@ -1,9 +1,9 @@
 package dev.decant.store.replica;
 
-import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
@@ -22,7 +22,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -44,19 +43,14 @@ final class Load {
     private record Built(List<Staged> staged, List<Piece> rest) {}
 
     private final Core core;
-    private final List<Load> building;
+    private final Rivals rivals;
     private final Optional<WorkPriority> pace;
     private final Map<Shard, List<Row>> rows = new LinkedHashMap<>();
-    private final NavigableSet<byte[]> contested = new TreeSet<>(Arrays::compareUnsigned);
+
     private final List<Piece> singles = new ArrayList<>();
 
-    /** Whether another load has ingested some of these keys since the snapshot. */
-    private boolean isOvertaken;
-
-    /** @param building the replica's loads that have a snapshot and have yet to ingest */
-    Load(Core core, List<Load> building, List<Piece> pieces, Optional<WorkPriority> pace) {
+    Load(Core core, List<Rivals> watching, List<Piece> pieces, Optional<WorkPriority> pace) {
         this.core = core;
-        this.building = building;
         this.pace = pace;
         pieces.stream()
                 .filter(it -> !it.rows().isEmpty())
@@ -64,6 +58,13 @@ final class Load {
                 .forEach(it -> rows.computeIfAbsent(it.shard(), shard -> new ArrayList<>())
                         .addAll(it.rows()));
         rows.replaceAll((shard, all) -> eachKeyOnce(all));
+        Map<Shard, KeySpan> spans = new LinkedHashMap<>();
+        rows.forEach((shard, all) -> spans.put(
+                shard,
+                new KeySpan(
+                        all.get(0).key(),
+                        KeySpan.ALL.cutAfter(all.get(all.size() - 1).key()))));
+        rivals = new Rivals(core, watching, spans);
     }
 
     private static List<Row> eachKeyOnce(List<Row> all) {
@@ -81,23 +82,10 @@ final class Load {
     }
 
     CompletableFuture<Void> run() {
-        Consumer<Place> watcher = this::contest;
-        core.pending().watch(watcher);
-        building.add(this);
+
         List<Piece> all = new ArrayList<>();
         rows.forEach((shard, its) -> all.add(new Piece(shard, its)));
-        return Async.call(() -> attempt(1, all))
-                .whenComplete((done, failure) -> {
-                    core.pending().unwatch(watcher);
-                    building.remove(this);
-                })
-                .thenCompose(done -> mergeOneByOne(singles));
-    }
-
-    private void contest(Place place) {
-        if (rows.containsKey(place.shard())) {
-            contested.add(Layout.rowKey(place.shard(), place.key()));
-        }
+        return rivals.watchDuring(() -> attempt(1, all)).thenCompose(done -> mergeOneByOne(singles));
     }
 
     /** Leaves in {@link #singles} the rows that no file has brought. */
@@ -111,13 +99,10 @@ final class Load {
                     ? Async.done()
                     : work(() -> open).thenAccept(paced -> {});
         }
-        isOvertaken = false;
-        List<byte[]> avoided = List.copyOf(contested);
+        List<byte[]> avoided = rivals.contested();
 
         CompletableFuture<Void> known = core.queue().submit(commit -> open.forEach(it -> commit.know(it.shard())));
-        // The look is not paced, since a snapshot that waited out a hold would keep purged rows on the disk.
-        return core.reader()
-                .atOneMoment(view -> sortOut(view, open))
+        return rivals.look(view -> sortOut(view, open))
                 .thenCompose(sorted -> work(() -> build(sorted, avoided)))
                 .thenCompose(built -> known.thenCompose(ignored -> core.queue().betweenSyncs(() -> ingest(built, open)))
                         .whenComplete((spoiled, failure) -> {
@@ -145,18 +130,14 @@ final class Load {
     }
 
     private <T> CompletableFuture<T> work(Supplier<T> work) {
-        return Async.call(() -> pace.isPresent()
-                ? core.workers().paced(pace.get(), work)
-                : core.workers().now(work));
+        return Async.call(() -> core.workers().at(pace, work));
     }
 
     /** Gives those that must be built again. */
     private CompletableFuture<List<Staged>> ingest(Built built, List<Piece> pieces) {
         boolean isAnySealed = pieces.stream().anyMatch(this::isSealed);
         Map<Boolean, List<Staged>> bySpoiled = built.staged.stream()
-                .collect(Collectors.partitioningBy(it -> isAnySealed
-                        || ((isOvertaken || it.stretch.spansAnyOf(contested))
-                                && Safeguard.INGEST_HIDES_NOTHING.holds())));
+                .collect(Collectors.partitioningBy(it -> isAnySealed || rivals.spoil(it.stretch.span())));
         List<Staged> spoiled = bySpoiled.getOrDefault(true, List.of());
         List<Disk.StagedFile> files = filesOf(bySpoiled.getOrDefault(false, List.of()));
         if (!spoiled.isEmpty()) {
@@ -165,23 +146,7 @@ final class Load {
         if (files.isEmpty()) {
             return CompletableFuture.completedFuture(spoiled);
         }
-        CompletableFuture<Void> ingested = core.disk().ingest(files);
-        core.pending().deferReadsUntil(ingested);
-        return ingested.thenApply(done -> {
-            building.stream().filter(this::overlaps).forEach(other -> other.isOvertaken = true);
-            return spoiled;
-        });
-    }
-
-    private boolean overlaps(Load other) {
-        return rows.entrySet().stream().anyMatch(mine -> {
-            List<Row> theirs = other.rows.get(mine.getKey());
-            return theirs != null && !endsBefore(theirs, mine.getValue()) && !endsBefore(mine.getValue(), theirs);
-        });
-    }
-
-    private static boolean endsBefore(List<Row> one, List<Row> other) {
-        return BY_KEY.compare(one.get(one.size() - 1), other.get(0)) < 0;
+        return rivals.ingest(files).thenApply(done -> spoiled);
     }
 
     /** It blocks. */
@@ -217,7 +182,7 @@ final class Load {
                         whole.lines().stream().map(Stretch.Line::key).toList()));
         Built built = new Built(new ArrayList<>(), new ArrayList<>(sorted.rest));
         for (Stretch part : whole.cutAround(changing)) {
-            if (part.bytes() < core.limits().leastFileBytes() || part.spansAnyOf(changing)) {
+            if (part.bytes() < core.limits().leastFileBytes() || part.span().hasAnyOf(changing)) {
                 built.rest.addAll(part.pieces());
             } else {
                 built.staged.add(new Staged(part, part.stage(core.disk())));

@@ -25,12 +25,13 @@ final class Loader {
     private static final class Line {
         final Queue<Request> waiting = new ArrayDeque<>();
         long bytes;
+        long parcelBytes;
         int running;
     }
 
     private final Core core;
     private final Map<Optional<WorkPriority>, Line> lines = new LinkedHashMap<>();
-    private final List<Load> building = new ArrayList<>();
+    private final List<Rivals> watching = new ArrayList<>();
     /** When each shard that is being filled last got rows. */
     private final Map<Shard, Long> lastLoaded = new HashMap<>();
 
@@ -38,13 +39,27 @@ final class Loader {
         this.core = core;
     }
 
-    CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace) {
+    private Line lineWithRoom(Optional<WorkPriority> pace) {
         core.disk().requireOpen();
         core.queue().requireRoom();
         Line line = lines.computeIfAbsent(pace, it -> new Line());
-        if (line.bytes > core.limits().queuedBytes()) {
+        if (line.bytes + line.parcelBytes > core.limits().queuedBytes()) {
             throw new Unavailable("too many rows of fills wait for its disk");
         }
+        return line;
+    }
+
+    CompletableFuture<Void> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
+        Line line = lineWithRoom(pace);
+        line.parcelBytes += parcel.bytes();
+        lastLoaded.put(shard, core.nanos());
+        return Async.call(new ParcelLoad(core, watching, shard, parcel, pace)::run)
+                .whenComplete((left, failure) -> line.parcelBytes -= parcel.bytes())
+                .thenCompose(left -> left.isEmpty() ? Async.done() : load(List.of(new Piece(shard, left)), pace));
+    }
+
+    CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace) {
+        Line line = lineWithRoom(pace);
         long bytes = 0;
         for (Piece piece : pieces) {
             Rows.requireWithin(piece.shard(), piece.rows());
@@ -82,7 +97,7 @@ final class Loader {
             line.running++;
             List<Piece> pieces =
                     gathered.stream().flatMap(it -> it.pieces.stream()).toList();
-            CompletableFuture<Void> loaded = Async.call(() -> new Load(core, building, pieces, pace).run());
+            CompletableFuture<Void> loaded = Async.call(() -> new Load(core, watching, pieces, pace).run());
             gathered.forEach(it -> Futures.relay(loaded, it.done));
             loaded.whenComplete((ignored, failure) -> {
                 line.running--;

@@ -12,6 +12,7 @@ import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.Voice;
+import dev.decant.store.port.FileImages;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -80,6 +81,11 @@ public interface LocalReplica {
      * is unlogged from then on. The pieces of sealed shards are dropped.
      */
     CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace);
+
+    /** The same for rows that are files already. */
+    CompletableFuture<Void> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace);
+
+    FileImages images();
 
     /** Raises the shard's lineage and marks it filled. The rows must be there first. Refused if the shard is sealed. */
     CompletableFuture<Void> markFilled(Shard shard, String table, Lineage lineage);

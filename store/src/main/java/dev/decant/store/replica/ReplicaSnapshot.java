@@ -3,6 +3,7 @@ package dev.decant.store.replica;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -63,6 +64,15 @@ public interface ReplicaSnapshot extends AutoCloseable {
 
     /** Shows the visitor each row from that key up to, and without, the hash {@code to}, while it returns true. */
     void scan(Shard shard, Key from, long to, Predicate<Row> visitor);
+
+    /** The same for a span that ascends, at less cost if the visitor keeps few of the rows. It must not begin another such scan. */
+    default void glance(Shard shard, KeySpan span, Predicate<Glance> visitor) {
+        scan(
+                shard,
+                span.from(),
+                span.hashes().to(),
+                row -> row.key().compareTo(span.to()) < 0 && visitor.test(new Glance.Whole(row)));
+    }
 
     /**
      * The keys of about {@code limit} of the shard's entries beyond a vector. Any row of the shard is then among those keys, or

@@ -9,6 +9,8 @@ import dev.decant.store.port.DiskSnapshot;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a disk's snapshot. Every call blocks. */
 final class RowView {
@@ -42,6 +44,24 @@ final class RowView {
         } else {
             snapshot.scan(Disk.Column.ROWS, from, to, each);
         }
+    }
+
+    /** Ascends. */
+    void glance(Shard shard, KeySpan span, Predicate<Glance> visitor) {
+        Layout.Span rows = Layout.spans(shard, span.within(shard.range())).get(0);
+        var last = new Object() {
+            Glance.@Nullable InPlace row;
+        };
+        snapshot.scanInPlace(Disk.Column.ROWS, rows.from(), rows.to(), (key, value) -> {
+            if (last.row == null || !last.row.isIn(key, value)) {
+                last.row = new Glance.InPlace(key, value);
+            }
+            return visitor.test(last.row.turn() ? last.row : whole(shard, Disk.Entry.copyOf(key, value)));
+        });
+    }
+
+    private Glance whole(Shard shard, Disk.Entry entry) {
+        return new Glance.Whole(row(shard, Layout.keyOf(entry.key()), entry.value()));
     }
 
     Row row(Shard shard, Key key, byte[] value) {

@@ -14,6 +14,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Voice;
+import dev.decant.store.port.FileImages;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.PendingRows.Place;
 import java.time.Duration;
@@ -242,6 +243,16 @@ final class Run implements LocalReplica {
     @Override
     public CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace) {
         return Async.call(() -> loader.load(pieces, pace));
+    }
+
+    @Override
+    public CompletableFuture<Void> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
+        return Async.call(() -> loader.load(shard, parcel, pace));
+    }
+
+    @Override
+    public FileImages images() {
+        return core.disk().images();
     }
 
     @Override

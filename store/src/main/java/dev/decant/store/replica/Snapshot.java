@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -92,6 +93,11 @@ final class Snapshot implements ReplicaSnapshot, LogView {
     @Override
     public void scan(Shard shard, Key from, long to, Predicate<Row> visitor) {
         rows.scan(shard, from, to, (key, value) -> visitor.test(rows.row(shard, key, value)));
+    }
+
+    @Override
+    public void glance(Shard shard, KeySpan span, Predicate<Glance> visitor) {
+        rows.glance(shard, span, visitor);
     }
 
     @Override

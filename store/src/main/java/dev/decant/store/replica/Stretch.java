@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -22,15 +21,40 @@ import java.util.stream.Stream;
  * costs three times as much, and holds up clients' writes. Under traffic nearly every piece has such a key, so it is cut there.
  */
 record Stretch(List<Line> lines) {
-    record Line(byte[] key, Shard shard, Row row, boolean isApart) {}
+    record Line(byte[] key, Shard shard, Row row, boolean isApart) {
+        static Line of(Shard shard, Row row, int apartBytes) {
+            return new Line(Layout.rowKey(shard, row.key()), shard, row, row.cell().length >= apartBytes);
+        }
+    }
+
+    /** Deadlines, and cells that lie apart, get files of their own: one with all would span all other pieces of their shard. */
+    static final class Beside {
+        private final List<Disk.Entry> cells = new ArrayList<>();
+        private final List<Disk.Entry> deadlines = new ArrayList<>();
+
+        /** Gives the entry of the row itself. */
+        Disk.Entry take(Line line) {
+            if (line.isApart) {
+                cells.add(new Disk.Entry(Layout.cellKey(line.shard, line.row.key()), line.row.cell()));
+            }
+            Layout.deadlineKey(line.shard, line.row).ifPresent(it -> deadlines.add(new Disk.Entry(it, new byte[0])));
+            return new Disk.Entry(
+                    line.key, Layout.value(new StoredRow(line.row, StoredRow.Logged.NEVER, line.isApart)));
+        }
+
+        /** In the order of {@link Layout#spans}. */
+        List<List<Disk.Entry>> files() {
+            deadlines.sort(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned));
+            return List.of(cells, deadlines);
+        }
+    }
 
     /** @param pieces in the order of the disk */
     static Stretch of(List<Piece> pieces, int apartBytes) {
         List<Line> lines = new ArrayList<>();
         for (Piece piece : pieces) {
             for (Row row : piece.rows()) {
-                byte[] key = Layout.rowKey(piece.shard(), row.key());
-                lines.add(new Line(key, piece.shard(), row, row.cell().length >= apartBytes));
+                lines.add(Line.of(piece.shard(), row, apartBytes));
             }
         }
         return new Stretch(lines);
@@ -67,9 +91,10 @@ record Stretch(List<Line> lines) {
         return starts;
     }
 
-    boolean spansAnyOf(NavigableSet<byte[]> keys) {
-        return !keys.subSet(lines.get(0).key, true, lines.get(lines.size() - 1).key, true)
-                .isEmpty();
+    /** From its first row to just after its last. */
+    Layout.Span span() {
+        byte[] last = lines.get(lines.size() - 1).key;
+        return new Layout.Span(lines.get(0).key, Arrays.copyOf(last, last.length + 1));
     }
 
     long bytes() {
@@ -87,21 +112,11 @@ record Stretch(List<Line> lines) {
         return pieces;
     }
 
-    /** It blocks. Deadlines, and cells that lie apart, get files of their own: one with all would span all other pieces of their shard. */
+    /** It blocks. */
     List<Disk.StagedFile> stage(GuardedDisk disk) {
-        List<Disk.Entry> rows = new ArrayList<>(lines.size());
-        List<Disk.Entry> cells = new ArrayList<>();
-        List<Disk.Entry> deadlines = new ArrayList<>();
-        for (Line line : lines) {
-            rows.add(new Disk.Entry(
-                    line.key, Layout.value(new StoredRow(line.row, StoredRow.Logged.NEVER, line.isApart))));
-            if (line.isApart) {
-                cells.add(new Disk.Entry(Layout.cellKey(line.shard, line.row.key()), line.row.cell()));
-            }
-            Layout.deadlineKey(line.shard, line.row).ifPresent(it -> deadlines.add(new Disk.Entry(it, new byte[0])));
-        }
-        deadlines.sort(Comparator.comparing(Disk.Entry::key, Arrays::compareUnsigned));
-        return Stream.of(rows, cells, deadlines)
+        Beside beside = new Beside();
+        List<Disk.Entry> rows = lines.stream().map(beside::take).toList();
+        return Stream.concat(Stream.of(rows), beside.files().stream())
                 .filter(it -> !it.isEmpty())
                 .map(disk::stage)
                 .toList();

@@ -8,6 +8,7 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.store.format.Shard;
+import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.TransferCalls.Leaf;
 import java.util.ArrayList;
@@ -29,11 +30,15 @@ final class Pages {
         return row.bytes() + ROW_OVERHEAD;
     }
 
+    static long weightOf(Glance row) {
+        return row.bytes() + ROW_OVERHEAD;
+    }
+
     /**
      * Shows the visitor about so many bytes, and gives the cut up to which it has seen every row. That is beyond the start, and
      * within a hash only if the next row has the same one as the last.
      */
-    static Key scan(ReplicaSnapshot snapshot, Shard shard, KeySpan span, long bytes, Consumer<Row> visitor) {
+    static Key glance(ReplicaSnapshot snapshot, Shard shard, KeySpan span, long bytes, Consumer<Glance> visitor) {
         var scan = new Object() {
             Key end = span.to();
 
@@ -42,21 +47,22 @@ final class Pages {
 
             long left = bytes;
         };
-        snapshot.scan(shard, span.from(), span.hashes().to(), row -> {
-            Key key = row.key();
-            if (key.compareTo(span.to()) >= 0) {
+        snapshot.glance(shard, span, row -> {
+            if (scan.last != null && !row.key().equals(scan.last)) {
+                scan.end = row.hash() == scan.last.hash() ? row.key() : Key.first(row.hash());
                 return false;
             }
-            if (scan.left <= 0 && scan.last != null && !key.equals(scan.last)) {
-                scan.end = key.hash() == scan.last.hash() ? key : Key.first(key.hash());
-                return false;
-            }
-            scan.last = key;
             scan.left -= weightOf(row);
+            scan.last = scan.left <= 0 ? row.key() : null;
             visitor.accept(row);
             return true;
         });
         return scan.end;
+    }
+
+    /** The same, with rows that the visitor may keep. */
+    static Key scan(ReplicaSnapshot snapshot, Shard shard, KeySpan span, long bytes, Consumer<Row> visitor) {
+        return glance(snapshot, shard, span, bytes, row -> visitor.accept(row.row()));
     }
 
     /** The same for what the span has of several ranges, which ascend. */
@@ -87,40 +93,26 @@ final class Pages {
 
     static Row requireIntact(Shard shard, Row row) {
         if (!row.isIntact()) {
-            throw new Unavailable("bad checksum at key \"%s\" of storage %s; put or delete that key to replace it"
-                    .formatted(row.key().text(), shard.storage()));
+            throw badChecksum(shard, row.key());
         }
         return row;
     }
 
-    /** The fingerprint stands for the key and the document only if the row's checksum has been checked. */
-    static long digest(long before, Row row) {
-        RowHead head = row.head();
-        long digest = mix(before, head.key().hash());
-        digest = mix(digest, head.version().micros());
-        digest = mix(digest, head.version().tag());
-        digest = mix(digest, head.claim());
-        return mix(digest, head.fingerprint());
-    }
-
-    /** A step of SplitMix64. */
-    private static long mix(long before, long word) {
-        long bits = (before ^ word) + 0x9e3779b97f4a7c15L;
-        bits = (bits ^ (bits >>> 30)) * 0xbf58476d1ce4e5b9L;
-        bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
-        return bits ^ (bits >>> 31);
+    static Unavailable badChecksum(Shard shard, Key key) {
+        return new Unavailable("bad checksum at key \"%s\" of storage %s; put or delete that key to replace it"
+                .formatted(key.text(), shard.storage()));
     }
 
     /** The ranges of those leaves for which this snapshot's intact rows give another digest. */
     static List<HashRange> differing(ReplicaSnapshot snapshot, Shard shard, KeySpan span, List<Leaf> leaves) {
         long[] digests = new long[leaves.size()];
         int[] at = {0};
-        scan(snapshot, shard, span, Long.MAX_VALUE, row -> {
-            while (row.key().hash() >= leaves.get(at[0]).end()) {
+        glance(snapshot, shard, span, Long.MAX_VALUE, row -> {
+            while (row.hash() >= leaves.get(at[0]).end()) {
                 at[0]++;
             }
             if (row.isIntact()) {
-                digests[at[0]] = digest(digests[at[0]], row);
+                digests[at[0]] = row.digest(digests[at[0]]);
             }
         });
         return HashRange.union(IntStream.range(0, digests.length)

@@ -14,6 +14,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.port.Disks;
+import dev.decant.store.port.FileImages;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.transfer.TransferCalls.Load;
@@ -40,6 +41,7 @@ final class PieceReceiver {
 
     private final Workbench bench;
     private final LocalReplica run;
+    private final Dock dock;
     private final Map<Shard, Verified> verified = new HashMap<>();
 
     /** For the shards that were never filled, the origins of this run's loads. Empty if an earlier run may have loaded too. */
@@ -48,6 +50,7 @@ final class PieceReceiver {
     PieceReceiver(Workbench bench) {
         this.bench = bench;
         this.run = bench.run();
+        this.dock = new Dock(bench.ports().loop(), bench.limits());
         run.shards().stream()
                 .filter(it -> it.table().isEmpty() && it.state() != ShardState.PURGED)
                 .forEach(it -> origins.put(it.shard(), Optional.empty()));
@@ -66,28 +69,57 @@ final class PieceReceiver {
         origins.remove(shard);
     }
 
+    void keep(TransferCalls.Part part) {
+        dock.keep(part);
+    }
+
+    /** Nearly always, what a load meets was logged. */
+    CompletableFuture<TransferCalls.Taken> taken(TransferCalls.AskTaken ask) {
+        if (run.lastLogged(ask.shard()).logs().isEmpty()) {
+            return CompletableFuture.completedFuture(TransferCalls.Taken.NONE);
+        }
+        return bench.read(Optional.empty(), snapshot -> {
+            List<Key> keys = new ArrayList<>();
+            Key end = Pages.glance(
+                    snapshot,
+                    ask.shard(),
+                    new KeySpan(ask.from(), ask.to()),
+                    bench.limits().partBytes(),
+                    row -> keys.add(row.key()));
+            return new TransferCalls.Taken(keys, !end.equals(ask.to()));
+        });
+    }
+
     /** A filled shard takes no more unlogged rows, so its lineage accounts for all that it has. A purge rests on that. */
     CompletableFuture<Outcome> load(Load load) {
+        Shipment shipment =
+                load.ahead().map(dock::take).orElseGet(() -> new Shipment(List.of(), List.of(load.unlogged())));
         bench.requireRun(load.run());
         if (requireUnsealed(load.shard()).state() == ShardState.FILLED) {
             return CompletableFuture.completedFuture(Outcome.DONE);
         }
-        requireRoom(load.unlogged().length
+        requireRoom(FileImages.bytesOf(shipment.parts())
                 + load.logged().stream().mapToLong(Pages::weightOf).sum());
         load.logged().forEach(row -> Pages.requireIntact(load.shard(), row));
         origins.put(load.shard(), originOf(run.shard(load.shard())).map(load.origin()::raise));
-        CompletableFuture<Void> stored =
-                CompletableFuture.allOf(storeUnlogged(load), write(load.shard(), load.logged()));
+        CompletableFuture<Void> stored = CompletableFuture.allOf(
+                Async.forEach(shipment.parcels(), 1, parcel -> run.load(load.shard(), parcel, load.pace())),
+                storeLoose(load, shipment.pages()),
+                write(load.shard(), load.logged()));
         verified.put(
                 load.shard(),
                 verified.getOrDefault(load.shard(), new Verified()).afterLoad(load.range(), stored));
         return stored.thenApply(done -> Outcome.DONE);
     }
 
-    private CompletableFuture<Void> storeUnlogged(Load load) {
-        return load.unlogged().length == 0
+    private CompletableFuture<Void> storeLoose(Load load, List<byte[]> pages) {
+        return FileImages.bytesOf(pages) == 0
                 ? Async.done()
-                : bench.work(Optional.empty(), () -> TransferCalls.Packed.unpack(load.unlogged()))
+                : bench.work(
+                                Optional.empty(),
+                                () -> pages.stream()
+                                        .flatMap(it -> TransferCalls.Packed.unpack(it).stream())
+                                        .toList())
                         .thenCompose(rows -> run.load(List.of(new Piece(load.shard(), rows)), load.pace()));
     }
 

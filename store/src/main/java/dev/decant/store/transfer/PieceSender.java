@@ -1,17 +1,18 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.Safeguard;
-import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
-import dev.decant.store.call.Call;
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
+import dev.decant.store.replica.Glance;
+import dev.decant.store.replica.Parcel;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.TransferCalls.Baseline;
 import dev.decant.store.transfer.TransferCalls.Leaf;
@@ -22,18 +23,17 @@ import dev.decant.store.transfer.TransferCalls.Outcome;
 import dev.decant.store.transfer.TransferCalls.Send;
 import dev.decant.store.transfer.TransferCalls.Source;
 import dev.decant.store.transfer.TransferCalls.Verify;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The source's side of a fill, and of a copy between replicas. Either goes over the shard twice, in pieces that each come from a
@@ -41,7 +41,11 @@ import java.util.stream.Collectors;
  * receivers fetch what they lack.
  */
 final class PieceSender {
-    private record Piece<Q>(Q request, Extent extent) {}
+    private static final int FAR_PARTS_AT_ONCE = 16;
+
+    private record Digests(Verify request, Extent extent) {}
+
+    private record Piece(Load request, List<byte[]> parts, Extent extent) {}
 
     private record Extent(KeySpan span, Outcome size) {}
 
@@ -74,64 +78,121 @@ final class PieceSender {
         if (send.baseline().isEmpty()) {
             long run = bench.run().voice().run();
             return bench.read(send.pace(), snapshot -> digests(snapshot, send, rest, run))
-                    .thenCompose(piece -> deliver(send, TransferCalls.VERIFY, piece, wanted));
+                    .thenCompose(piece -> deliveries
+                            .deliver(
+                                    send.to(),
+                                    holder -> bench.errands().run(holder, TransferCalls.VERIFY, piece.request, wanted))
+                            .thenApply(delivered -> piece.extent));
         }
         return deliveries.withRoom(send.pace(), () -> {
             Errands.requireWanted(wanted);
-            return bench.read(
-                            send.pace(),
-                            snapshot ->
-                                    rows(snapshot, send, rest, send.baseline().orElseThrow()))
-                    .thenCompose(piece -> deliver(send, TransferCalls.LOAD, piece, wanted));
+            long id = bench.ports().loop().random().nextLong();
+            return bench.quorums()
+                    .groups()
+                    .group(send.to().shard().group())
+                    .thenCompose(group -> takenKeys(send.to(), rest)
+                            .thenCompose(taken -> bench.read(send.pace(), snapshot -> {
+                                try (Packer packer = packerFor(send.to().shard(), group.cold(), taken)) {
+                                    return pack(snapshot, send, rest, packer, id);
+                                }
+                            })))
+                    .thenCompose(piece -> deliver(send, piece, wanted));
         });
     }
 
-    private <Q extends Record> CompletableFuture<Extent> deliver(
-            Send send, Call<Q, Outcome> call, Piece<Q> piece, BooleanSupplier wanted) {
+    /** By the first receiver that answers, as all have much the same. */
+    private CompletableFuture<TransferCalls.Taken> takenKeys(TransferCalls.Receivers to, KeySpan rest) {
+        TransferCalls.AskTaken ask = new TransferCalls.AskTaken(to.shard(), rest.from(), rest.to());
+        CompletableFuture<TransferCalls.Taken> first = new CompletableFuture<>();
+        Async.map(
+                        to.holders(),
+                        holder -> Async.bestEffort(bench.quorums()
+                                .peers()
+                                .call(
+                                        holder,
+                                        TransferCalls.TAKEN,
+                                        ask,
+                                        bench.limits().callTimeout())
+                                .thenAccept(answer -> first.complete(answer.body()))))
+                .whenComplete((asked, failure) -> first.complete(TransferCalls.Taken.NONE));
+        return first;
+    }
+
+    private Packer packerFor(Shard target, boolean cold, TransferCalls.Taken taken) {
+        return new Packer(
+                () -> new Parcel.Builder(target, () -> bench.run().images().builder(cold), bench.limits()),
+                bench.limits(),
+                taken);
+    }
+
+    /** To one receiver after another, while they keep up. An ingest stops a replica's writes, and clients then have the other two. */
+    private CompletableFuture<Extent> deliver(Send send, Piece piece, BooleanSupplier wanted) {
+        var last = new Object() {
+            CompletableFuture<Void> hasHadItsTurn = Async.done();
+        };
         Extent extent = piece.extent;
         return deliveries
-                .deliver(send.to(), holder -> bench.errands().run(holder, call, piece.request, wanted))
+                .deliver(send.to(), holder -> {
+                    if (piece.parts.isEmpty()) {
+                        return ship(piece, holder, wanted);
+                    }
+                    CompletableFuture<Void> turn = last.hasHadItsTurn;
+                    CompletableFuture<Void> over = new CompletableFuture<>();
+                    last.hasHadItsTurn = over;
+                    return turn.thenCompose(begun -> {
+                                bench.ports().loop().after(bench.limits().receiversTurn(), () -> over.complete(null));
+                                return ship(piece, holder, wanted);
+                            })
+                            .whenComplete((taken, failure) -> over.complete(null));
+                })
                 .thenApply(delivered -> extent);
     }
 
-    private Piece<Load> rows(ReplicaSnapshot snapshot, Send send, KeySpan rest, Baseline baseline) {
-        List<Row> rows = new ArrayList<>();
-        Extent extent = scan(snapshot, send, rest, rows::add);
-        Predicate<Key> isNew = baseline.logsAll()
-                ? key -> true
-                : loggedBeyond(snapshot, send.from(), baseline.vector(), extent.span.hashes());
+    private CompletableFuture<Outcome> ship(Piece piece, Holder to, BooleanSupplier wanted) {
+        long id = piece.request.ahead().map(TransferCalls.Manifest::shipment).orElse(0L);
+        Duration timeout = bench.limits().callTimeout().multipliedBy(3);
+        return Async.forEach(
+                        IntStream.range(0, piece.parts.size()).boxed().toList(),
+                        to.site().equals(bench.site()) ? 1 : FAR_PARTS_AT_ONCE,
+                        index -> bench.quorums()
+                                .peers()
+                                .call(
+                                        to,
+                                        TransferCalls.PART,
+                                        new TransferCalls.Part(id, index, piece.parts.get(index)),
+                                        timeout))
+                .thenCompose(sent -> bench.errands().run(to, TransferCalls.LOAD, piece.request, wanted));
+    }
+
+    private Piece pack(ReplicaSnapshot snapshot, Send send, KeySpan rest, Packer packer, long id) {
+        Baseline baseline = send.baseline().orElseThrow();
+        Predicate<Glance> isNew = baseline.logsAll()
+                ? row -> true
+                : NewKeys.of(
+                        snapshot,
+                        send.from(),
+                        baseline.vector(),
+                        rest,
+                        bench.limits().carriedKeys());
         boolean mayHideNew = !send.from().equals(send.to().shard()) && !Safeguard.STABLE_FILL.holds();
-        Map<Boolean, List<Row>> byLogged =
-                rows.stream().collect(Collectors.partitioningBy(row -> isNew.test(row.key()) && !mayHideNew));
-        return new Piece<>(
-                new Load(
-                        send.to().shard(),
-                        send.to().run(),
-                        TransferCalls.Packed.pack(byLogged.getOrDefault(false, List.of())),
-                        byLogged.getOrDefault(true, List.of()),
-                        send.pace(),
-                        extent.span.hashes(),
-                        lineageAt(baseline.vector(), snapshot, send)
-                                .within(send.from().range())),
-                extent);
+        Extent extent = scan(snapshot, send, rest, row -> packer.add(row, !mayHideNew && isNew.test(row)));
+        packer.endStretch(extent.span.to());
+
+        Shipment shipment = new Shipment(packer.parcels(), packer.pages());
+        boolean isSmall = shipment.parcels().isEmpty() && shipment.pages().size() <= 1;
+        Load load = new Load(
+                send.to().shard(),
+                send.to().run(),
+                isSmall && !shipment.pages().isEmpty() ? shipment.pages().get(0) : new byte[0],
+                packer.logged(),
+                send.pace(),
+                extent.span.hashes(),
+                lineageAt(baseline.vector(), snapshot, send).within(send.from().range()),
+                isSmall ? Optional.empty() : Optional.of(shipment.manifest(id)));
+        return new Piece(load, isSmall ? List.of() : shipment.parts(), extent);
     }
 
-    /** Every key, if the log does not reach back so far. */
-    private Predicate<Key> loggedBeyond(ReplicaSnapshot snapshot, Shard shard, LogVector baseline, HashRange range) {
-        Set<Key> keys = new HashSet<>();
-        for (Optional<LogVector> since = Optional.of(baseline); since.isPresent(); ) {
-            Optional<ReplicaSnapshot.LoggedKeys> page =
-                    snapshot.loggedBeyond(shard, since.get(), bench.limits().carriedKeys());
-            if (page.isEmpty()) {
-                return key -> true;
-            }
-            page.get().keys().stream().filter(key -> range.contains(key.hash())).forEach(keys::add);
-            since = page.get().next();
-        }
-        return keys::contains;
-    }
-
-    private Piece<Verify> digests(ReplicaSnapshot snapshot, Send send, KeySpan rest, long run) {
+    private Digests digests(ReplicaSnapshot snapshot, Send send, KeySpan rest, long run) {
         List<Leaf> leaves = new ArrayList<>();
         var leaf = new Object() {
             int rows;
@@ -139,20 +200,20 @@ final class PieceSender {
             long digest;
         };
         Extent extent = scan(snapshot, send, rest, row -> {
-            if (leaf.rows >= bench.limits().leafRows() && row.key().hash() != leaf.lastHash) {
-                leaves.add(new Leaf(row.key().hash(), leaf.digest));
+            if (leaf.rows >= bench.limits().leafRows() && row.hash() != leaf.lastHash) {
+                leaves.add(new Leaf(row.hash(), leaf.digest));
                 leaf.rows = 0;
                 leaf.digest = 0;
             }
             leaf.rows++;
-            leaf.lastHash = row.key().hash();
-            leaf.digest = Pages.digest(leaf.digest, row);
+            leaf.lastHash = row.hash();
+            leaf.digest = row.digest(leaf.digest);
         });
         leaves.add(new Leaf(extent.span.hashes().to(), leaf.digest));
         ShardRecord shard = snapshot.shard(send.from());
         Lineage lineage = lineageAt(snapshot.vector(), snapshot, send);
         Source source = new Source(bench.run().self(), run, send.from(), shard.table());
-        return new Piece<>(
+        return new Digests(
                 new Verify(
                         send.to().shard(), source, leaves, lineage, send.pace(), extent.span.from(), extent.span.to()),
                 extent);
@@ -164,18 +225,21 @@ final class PieceSender {
         return send.from().equals(send.to().shard()) ? shard.lineage() : shard.mark(vector);
     }
 
-    private Extent scan(ReplicaSnapshot snapshot, Send send, KeySpan rest, Consumer<Row> visitor) {
+    private Extent scan(ReplicaSnapshot snapshot, Send send, KeySpan rest, Consumer<Glance> visitor) {
         Workbench.requireFilled(snapshot.shard(send.from()));
         long[] rowsAndBytes = {0, 0};
-        Key end = Pages.scan(
+        Key end = Pages.glance(
                 snapshot,
                 send.from(),
                 rest,
                 Math.min(send.bytes(), bench.limits().pieceBytes()),
                 row -> {
-                    visitor.accept(Pages.requireIntact(send.from(), row));
+                    if (!row.isIntact()) {
+                        throw Pages.badChecksum(send.from(), row.key());
+                    }
                     rowsAndBytes[0]++;
                     rowsAndBytes[1] += row.bytes();
+                    visitor.accept(row);
                 });
         return new Extent(rest.before(end), new Outcome(0, end.hash(), rowsAndBytes[0], rowsAndBytes[1]));
     }

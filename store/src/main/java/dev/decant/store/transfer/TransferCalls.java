@@ -74,6 +74,13 @@ public final class TransferCalls {
     /** Serves a shard that has been lost, with whatever rows the replica has of it. */
     public static final Call<Open, Outcome> REOPEN = errand(68, "reopen", Lane.STREAM, Open.class);
 
+    public static final Call<Part, Nothing> PART =
+            new Call<>(76, "part", Callee.REPLICA, Lane.BULK, Part.class, Nothing.class);
+
+    /** Where a file had better be cut. It is only a hint. */
+    public static final Call<AskTaken, Taken> TAKEN =
+            new Call<>(77, "taken", Callee.REPLICA, Lane.STREAM, AskTaken.class, Taken.class);
+
     private TransferCalls() {}
 
     private static <Q extends Record> Call<Q, Outcome> errand(int code, String name, Lane lane, Class<Q> request) {
@@ -143,7 +150,7 @@ public final class TransferCalls {
     }
 
     /**
-     * @param unlogged {@link Packed}
+     * @param unlogged {@link Packed}. If they are many, they have come ahead instead
      * @param origin whoever covers it has all of the unlogged rows
      */
     public record Load(
@@ -153,7 +160,32 @@ public final class TransferCalls {
             @Tag(4) List<Row> logged,
             @Tag(5) Optional<WorkPriority> pace,
             @Tag(6) HashRange range,
-            @Tag(7) Lineage origin) {}
+            @Tag(7) Lineage origin,
+            @Tag(8) Optional<Manifest> ahead) {}
+
+    /** Of a {@link Shipment}. */
+    public record Part(
+            @Tag(1) long shipment,
+            @Tag(2) int index,
+            @Tag(3) byte[] bytes) {}
+
+    /** The parcels' parts come first, and each of the rest is {@link Packed}. */
+    public record Manifest(
+            @Tag(1) long shipment,
+            @Tag(2) int parts,
+            @Tag(3) List<Label> parcels) {}
+
+    /** @param parts how many each of a parcel's images has */
+    public record Label(
+            @Tag(1) Key from, @Tag(2) Key to, @Tag(3) List<Integer> parts) {}
+
+    public record AskTaken(
+            @Tag(1) Shard shard, @Tag(2) Key from, @Tag(3) Key to) {}
+
+    /** The first keys that a replica has between two cuts. */
+    public record Taken(@Tag(1) List<Key> keys, @Tag(2) boolean hasMore) {
+        static final Taken NONE = new Taken(List.of(), false);
+    }
 
     /** The digest of the rows from the end of the leaf before up to, and without, this hash. */
     public record Leaf(@Tag(1) long end, @Tag(2) long digest) {}

@@ -97,6 +97,11 @@ public final class Transfers implements ShardCopier {
                         .thenApply(copied -> Outcome.DONE));
 
         Handlers handlers = run.handlers();
+        handlers.on(TransferCalls.TAKEN, (site, ask) -> receiver.taken(ask));
+        answer(handlers, TransferCalls.PART, part -> {
+            receiver.keep(part);
+            return Call.NOTHING;
+        });
         handlers.on(TransferCalls.MEND, (site, mend) -> sender.mend(mend));
         handlers.on(
                 TransferCalls.OPEN,

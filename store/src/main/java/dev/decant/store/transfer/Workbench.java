@@ -33,8 +33,7 @@ record Workbench(
     }
 
     <T> CompletableFuture<T> work(Optional<WorkPriority> pace, Supplier<T> work) {
-        return pace.map(priority -> ports.workers().paced(priority, work))
-                .orElseGet(() -> ports.workers().now(work));
+        return ports.workers().at(pace, work);
     }
 
     <T> CompletableFuture<T> withSnapshot(Function<ReplicaSnapshot, CompletableFuture<T>> work) {

@@ -10,6 +10,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.ReplicaCalls;
@@ -25,8 +26,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,6 +173,39 @@ class SingleReplicaTest {
     }
 
     @Test
+    void aParcelDoesNotLandAfterASeal() {
+        node.disk.hold = new CompletableFuture<>();
+        CompletableFuture<Void> loaded = node.run().load(SHARD, parcelOf(node.run(), group.rows("k", 8, 5)), PACED);
+        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD)));
+        node.disk.hold.complete(null);
+        loop.await(loaded);
+        assertThat(node.disk.column(Disk.Column.ROWS)).isEmpty();
+    }
+
+    @Test
+    void aGlanceTellsWhatTheWholeRowDoes() {
+        Row claimed = group.row("claimed", 9);
+        Row torn = new Row(Key.of("torn"), 77, claimed.cell());
+        List<Row> rows = List.of(
+                group.row("aé€𝄞", 5),
+                group.row("apart", 400),
+                Row.deletion(Key.of("gone"), claimed.version()),
+                claimed.merge(Row.claiming(claimed.key(), claimed.micros() + 9)),
+                torn);
+        loop.await(node.run().write(SHARD, rows, true));
+
+        List<Row> seen = new ArrayList<>();
+        loop.await(node.run().snapshot()).glance(SHARD, KeySpan.ALL, glance -> {
+            Glance whole = new Glance.Whole(glance.row());
+            assertThat(glance.bytes()).isEqualTo(whole.bytes());
+            assertThat(glance.digest(1)).isEqualTo(whole.digest(1));
+            assertThat(glance.isIntact()).isEqualTo(!glance.key().equals(torn.key()));
+            return seen.add(glance.row());
+        });
+        assertThat(seen).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
     void smallTablesShareAFileAndAnUrgentCopyPassesAHold() {
         node.disk.hold = new CompletableFuture<>();
         List<Piece> pieces = IntStream.range(2, 32)
@@ -187,6 +223,26 @@ class SingleReplicaTest {
 
     @Property(seed = "1", tries = 300)
     void atNoMomentDoesALoadOrAWriteHideANewerRow(@ForAll long seed) {
+        race(seed, 0);
+    }
+
+    @Property(seed = "1", tries = 300)
+    void norDoesAParcel(@ForAll long seed, @ForAll int parcels) {
+        race(seed, parcels);
+    }
+
+    private static Parcel parcelOf(LocalReplica run, List<Row> rows) {
+        NavigableMap<Key, Row> sorted = new TreeMap<>();
+        rows.forEach(it -> sorted.merge(it.key(), it, Row::merge));
+        try (Parcel.Builder parcel =
+                new Parcel.Builder(SHARD, () -> run.images().builder(false), new TinyLimits(0))) {
+            sorted.values().forEach(it -> parcel.add(new Glance.Whole(it)));
+            return parcel.finish(new KeySpan(sorted.firstKey(), KeySpan.ALL.cutAfter(sorted.lastKey())));
+        }
+    }
+
+    /** @param parcels a bit for each call */
+    private static void race(long seed, int parcels) {
         TestGroup racing = new TestGroup(seed, 1, 1, new TinyLimits(1 << 20));
         Random random = racing.loop.random;
         LocalReplica run = racing.node(0).run();
@@ -194,14 +250,18 @@ class SingleReplicaTest {
         List<CompletableFuture<Void>> calls = new ArrayList<>();
         for (int i = 0; i < 12; i++) {
             boolean isLoad = random.nextBoolean();
+            boolean asParcel = (parcels >> i & 1) == 1;
             Optional<WorkPriority> pace = random.nextBoolean() ? PACED : Optional.empty();
             List<Row> rows = Stream.generate(() -> racing.row("k" + random.nextInt(25), random.nextInt(90)))
                     .limit(isLoad ? 6 : 2)
                     .toList();
             calls.add(Async.sleep(
                             racing.node(0).disk.process, racing.loop.moment().multipliedBy(8))
-                    .thenCompose(due ->
-                            isLoad ? run.load(List.of(new Piece(SHARD, rows)), pace) : run.write(SHARD, rows, true))
+                    .thenCompose(due -> isLoad
+                            ? asParcel
+                                    ? run.load(SHARD, parcelOf(run, rows), pace)
+                                    : run.load(List.of(new Piece(SHARD, rows)), pace)
+                            : run.write(SHARD, rows, true))
                     .thenRun(() -> stored.addAll(rows)));
         }
         CompletableFuture<Void> all = Futures.all(calls);

@@ -1,0 +1,71 @@
+package dev.decant.sim.nodes;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.transfer.TransferCalls;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Fills whose files the source builds. */
+class ParcelsTest {
+    private static final int ROWS = 300;
+    private static final String TEXT = "7".repeat(4000);
+
+    private final StoreWorld store = new StoreWorld(1, "east", "west");
+    private final List<Record> requests = new ArrayList<>();
+
+    @BeforeEach
+    void fill() {
+        store.create("t", "hot", 1);
+        IntStream.range(0, ROWS).forEach(it -> store.put("east", "t", "k" + it, documentOf(it)));
+        store.world().runFor(ofSeconds(5));
+        store.world().nodes().network().intercept(it -> !requests.add(it.call().body()));
+    }
+
+    /** Some are so large that their cells lie apart. */
+    private static String documentOf(int number) {
+        return TEXT.repeat(number % 50 == 0 ? 5 : 1) + number;
+    }
+
+    private <Q> Stream<Q> sent(Class<Q> kind) {
+        return requests.stream().filter(kind::isInstance).map(kind::cast);
+    }
+
+    @Test
+    void aQuietTableCrossesAsOneParcelInSmallPartsAndNeedsNoMending() {
+        store.await(store.move("t", "cold", 1), Step.PURGED);
+
+        assertThat(sent(TransferCalls.Load.class))
+                .hasSize(6)
+                .allMatch(it -> it.unlogged().length == 0 && it.logged().isEmpty())
+                .allMatch(it -> it.ahead().orElseThrow().parcels().size() == 1);
+        assertThat(sent(TransferCalls.Part.class))
+                .allMatch(it -> it.bytes().length <= StoreLimits.STANDARD.partBytes());
+        assertThat(sent(TransferCalls.Mend.class)).isEmpty();
+        IntStream.range(0, ROWS)
+                .forEach(it -> assertThat(store.get("west", "t", "k" + it)).contains(documentOf(it)));
+    }
+
+    @Test
+    void writesDuringTheFillAreAllInTheTarget() {
+        MoveStatus move = store.move("t", "cold", 1);
+        IntStream.range(0, 100).forEach(it -> store.put(it % 2 == 0 ? "east" : "west", "t", "k" + 3 * it, "" + 3 * it));
+        store.await(move, Step.PURGED);
+        store.world().runFor(ofSeconds(5));
+
+        assertThat(sent(TransferCalls.Part.class)).isNotEmpty();
+        for (String site : List.of("east", "west")) {
+            IntStream.range(0, ROWS)
+                    .forEach(it -> assertThat(store.get(site, "t", "k" + it))
+                            .contains(it % 3 == 0 ? "" + it : documentOf(it)));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package dev.decant.storage.disk;
+
+import dev.decant.os.MemoryFile;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.FileImages;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+import org.rocksdb.SstFileWriter;
+
+/** Images are RocksDB's own sorted files. They are built, and taken apart, in memory. */
+record RocksImages(Database database, Staging staging) implements FileImages {
+    private static final String SEQUENCE_PROPERTY = "external_sst_file.global_seqno";
+    private static final int TAIL_BYTES = 4096;
+
+    private interface Step<T> {
+        T take() throws RocksDBException, IOException;
+    }
+
+    private interface Reading<T> {
+        T of(SstFileReaderIterator entries) throws RocksDBException;
+    }
+
+    @Override
+    public FileImages.Builder builder(boolean cold) {
+        return database.use(rocks -> refusing(() -> new Building(database.rowOptions(cold))));
+    }
+
+    /** One that was damaged in its builder's memory would else damage all three replicas at once. */
+    @Override
+    public Disk.StagedFile stage(List<byte[]> image, byte[] from, byte[] to) {
+        return staging.stage(image, file -> {
+            if (!refusing(() -> hasNoSequenceNumber(file))) {
+                throw new Unavailable("a file of a copy is damaged");
+            }
+            if (!refusing(() -> read(file, entries -> isWithin(entries, from, to)))) {
+                throw new Unavailable("a file has other keys than it should");
+            }
+        });
+    }
+
+    /** The eight bytes of that property, near the file's end, are the only ones that no checksum covers. */
+    private static boolean hasNoSequenceNumber(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            in.skipNBytes(Math.max(0, Files.size(file) - TAIL_BYTES));
+            String tail = new String(in.readAllBytes(), StandardCharsets.ISO_8859_1);
+            return tail.lastIndexOf(SEQUENCE_PROPERTY) == tail.lastIndexOf(SEQUENCE_PROPERTY + "\0".repeat(Long.BYTES));
+        }
+    }
+
+    private static boolean isWithin(SstFileReaderIterator entries, byte[] from, byte[] to) {
+        entries.seekToFirst();
+        boolean beginsWithin = entries.isValid() && Arrays.compareUnsigned(entries.key(), from) >= 0;
+        entries.seekToLast();
+        return beginsWithin && entries.isValid() && Arrays.compareUnsigned(entries.key(), to) < 0;
+    }
+
+    @Override
+    public List<Disk.Entry> entriesOf(List<byte[]> image) {
+        return refusing(() -> {
+            try (MemoryFile file = new MemoryFile();
+                    OutputStream out = Files.newOutputStream(file.path())) {
+                for (byte[] part : image) {
+                    out.write(part);
+                }
+                return read(file.path(), RocksImages::all);
+            }
+        });
+    }
+
+    static List<Disk.Entry> entriesOf(Path file) throws RocksDBException {
+        return read(file, RocksImages::all);
+    }
+
+    private static List<Disk.Entry> all(SstFileReaderIterator in) throws RocksDBException {
+        List<Disk.Entry> entries = new ArrayList<>();
+        for (in.seekToFirst(); in.isValid(); in.next()) {
+            entries.add(new Disk.Entry(in.key(), in.value()));
+        }
+        in.status();
+        return entries;
+    }
+
+    /** RocksDB checks a filter only as it caches it. The shared cache would not do, as it may have those of another copy. */
+    private static <T> T read(Path file, Reading<T> reading) throws RocksDBException {
+        try (Options options = new Options();
+                BloomFilter filter = new BloomFilter();
+                LRUCache own = new LRUCache(1 << 20, 0);
+                SstFileReader reader = new SstFileReader(options.setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(own)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setFilterPolicy(filter)));
+                ReadOptions plain = new ReadOptions()) {
+            reader.open(file.toString());
+            reader.verifyChecksum();
+            try (SstFileReaderIterator entries = reader.newIterator(plain)) {
+                return reading.of(entries);
+            }
+        }
+    }
+
+    private static <T> T refusing(Step<T> step) {
+        try {
+            return step.take();
+        } catch (RocksDBException | IOException e) {
+            throw refusal(e);
+        }
+    }
+
+    private static Unavailable refusal(Exception cause) {
+        return new Unavailable("a file of a copy cannot be used: " + cause.getMessage(), cause);
+    }
+
+    private static final class Building implements FileImages.Builder {
+        private final MemoryFile file;
+        private final EnvOptions plain;
+        private final SstFileWriter out;
+
+        Building(Options options) throws IOException, RocksDBException {
+            file = new MemoryFile();
+            plain = new EnvOptions();
+            out = new SstFileWriter(plain, options);
+            try {
+                out.open(file.path().toString());
+            } catch (RocksDBException e) {
+                close();
+                throw e;
+            }
+        }
+
+        @Override
+        public void add(ByteBuffer key, ByteBuffer value) {
+            try {
+                if (key.isDirect() && value.isDirect()) {
+                    out.put(key, value);
+                } else {
+                    Disk.Entry entry = Disk.Entry.copyOf(key, value);
+                    out.put(entry.key(), entry.value());
+                }
+            } catch (RocksDBException e) {
+                throw refusal(e);
+            }
+        }
+
+        @Override
+        public List<byte[]> finish(int partBytes) {
+            return refusing(() -> {
+                out.finish();
+                List<byte[]> parts = new ArrayList<>();
+                try (DataInputStream in = new DataInputStream(Files.newInputStream(file.path()))) {
+                    for (long left = Files.size(file.path()); left > 0; left -= partBytes) {
+                        byte[] part = new byte[(int) Math.min(left, partBytes)];
+                        in.readFully(part);
+                        parts.add(part);
+                    }
+                }
+                return parts;
+            });
+        }
+
+        @Override
+        public void close() {
+            out.close();
+            plain.close();
+            file.close();
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.decant.store.port;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.store.format.Tag;
+import dev.decant.store.format.Tagged;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** For a disk whose files have no form of their own: an image just lists the entries. */
+record PlainImages(Disk disk) implements FileImages {
+    record Listed(@Tag(1) byte[] key, @Tag(2) byte[] value) {}
+
+    record Listing(@Tag(1) List<Listed> entries) {}
+
+    @Override
+    public FileImages.Builder builder(boolean cold) {
+        List<Listed> entries = new ArrayList<>();
+        return new FileImages.Builder() {
+            @Override
+            public void add(ByteBuffer key, ByteBuffer value) {
+                Disk.Entry entry = Disk.Entry.copyOf(key, value);
+                entries.add(new Listed(entry.key(), entry.value()));
+            }
+
+            @Override
+            public List<byte[]> finish(int partBytes) {
+                byte[] all = Tagged.encode(new Listing(entries));
+                return IntStream.iterate(0, at -> at < all.length, at -> at + partBytes)
+                        .mapToObj(at -> Arrays.copyOfRange(all, at, Math.min(all.length, at + partBytes)))
+                        .toList();
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public Disk.StagedFile stage(List<byte[]> image, byte[] from, byte[] to) {
+        List<Disk.Entry> entries = entriesOf(image);
+        if (entries.stream()
+                .anyMatch(it ->
+                        Arrays.compareUnsigned(it.key(), from) < 0 || Arrays.compareUnsigned(it.key(), to) >= 0)) {
+            throw new Unavailable("a file has other keys than it should");
+        }
+        return disk.stage(entries);
+    }
+
+    @Override
+    public List<Disk.Entry> entriesOf(List<byte[]> image) {
+        ByteBuffer all = ByteBuffer.allocate((int) FileImages.bytesOf(image));
+        image.forEach(all::put);
+        return Tagged.decode(Listing.class, all.flip()).entries.stream()
+                .map(it -> new Disk.Entry(it.key, it.value))
+                .toList();
+    }
+}

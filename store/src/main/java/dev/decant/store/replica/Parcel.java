@@ -1,0 +1,113 @@
+package dev.decant.store.replica;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.Row;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.FileImages;
+import dev.decant.store.port.StoreLimits;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Rows of a fill as files that are ready to be ingested. The source builds them once, for all of its receivers.
+ *
+ * @param span all of the rows lie in it
+ * @param images one for each of {@link Layout#spans}, without parts if there is no such entry
+ */
+public record Parcel(KeySpan span, List<List<byte[]>> images) {
+    private static final int ROWS = 0;
+    private static final int CELLS = 1;
+
+    public long bytes() {
+        return images.stream().mapToLong(FileImages::bytesOf).sum();
+    }
+
+    /** It blocks. */
+    List<Disk.StagedFile> stage(Shard shard, FileImages disk) {
+        List<Layout.Span> bounds = Layout.spans(shard, span);
+        List<Disk.StagedFile> files = new ArrayList<>();
+        try {
+            for (int i = 0; i < images.size(); i++) {
+                if (!images.get(i).isEmpty()) {
+                    files.add(disk.stage(
+                            images.get(i), bounds.get(i).from(), bounds.get(i).to()));
+                }
+            }
+            return files;
+        } catch (Unavailable refusal) {
+            files.forEach(Disk.StagedFile::discard);
+            throw refusal;
+        }
+    }
+
+    /** It blocks. */
+    List<Row> unpack(FileImages disk) {
+        Iterator<Disk.Entry> cells = images.get(CELLS).isEmpty()
+                ? Collections.emptyIterator()
+                : disk.entriesOf(images.get(CELLS)).iterator();
+        List<Row> rows = new ArrayList<>();
+        for (Disk.Entry entry : disk.entriesOf(images.get(ROWS))) {
+            Key key = Layout.keyOf(entry.key());
+            byte[] value = entry.value();
+            rows.add(Layout.isApart(value) ? Layout.row(key, value, cells.next().value()) : Layout.row(key, value));
+        }
+        return rows;
+    }
+
+    /** Takes at least one row, in the order of their keys. It blocks. */
+    public static final class Builder implements AutoCloseable {
+        private final Shard shard;
+        private final byte[] storage;
+        private final Supplier<FileImages.Builder> files;
+        private final StoreLimits limits;
+        private final FileImages.Builder rows;
+        private final Stretch.Beside beside = new Stretch.Beside();
+
+        /** @param shard the receivers' */
+        public Builder(Shard shard, Supplier<FileImages.Builder> files, StoreLimits limits) {
+            this.shard = shard;
+            this.storage = Layout.storageOf(shard);
+            this.files = files;
+            this.limits = limits;
+            this.rows = files.get();
+        }
+
+        public void add(Glance row) {
+            if (row instanceof Glance.InPlace plain && plain.cellBytes() < limits.apartBytes()) {
+                plain.addTo(rows, storage);
+            } else {
+                add(rows, beside.take(Stretch.Line.of(shard, row.row(), limits.apartBytes())));
+            }
+        }
+
+        private static void add(FileImages.Builder file, Disk.Entry entry) {
+            file.add(ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value()));
+        }
+
+        public Parcel finish(KeySpan span) {
+            List<List<byte[]>> images = new ArrayList<>();
+            images.add(rows.finish(limits.partBytes()));
+            beside.files().forEach(entries -> images.add(entries.isEmpty() ? List.of() : imageOf(entries)));
+            return new Parcel(span, images);
+        }
+
+        private List<byte[]> imageOf(List<Disk.Entry> entries) {
+            try (FileImages.Builder file = files.get()) {
+                entries.forEach(it -> add(file, it));
+                return file.finish(limits.partBytes());
+            }
+        }
+
+        @Override
+        public void close() {
+            rows.close();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.store.port.FileImages;
+import dev.decant.store.port.StoreLimits;
+import dev.decant.store.transfer.TransferCalls.Manifest;
+import dev.decant.store.transfer.TransferCalls.Part;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Keeps the parts of {@linkplain Shipment shipments} for one run of a replica, until their loads come or their senders fall silent. */
+final class Dock {
+    private final ProtocolLoop loop;
+    private final StoreLimits limits;
+    private final Map<Long, SortedMap<Integer, byte[]>> shipments = new HashMap<>();
+    private long bytes;
+
+    Dock(ProtocolLoop loop, StoreLimits limits) {
+        this.loop = loop;
+        this.limits = limits;
+    }
+
+    void keep(Part part) {
+        long id = part.shipment();
+        if (bytes > limits.queuedBytes()) {
+            remove(id);
+            throw new Unavailable("too many rows of fills are on their way to it");
+        }
+        SortedMap<Integer, byte[]> parts = shipments.computeIfAbsent(id, first -> new TreeMap<>());
+        if (parts.isEmpty()) {
+            dropOnceSilent(id, 0);
+        }
+        if (parts.putIfAbsent(part.index(), part.bytes()) == null) {
+            bytes += part.bytes().length;
+        }
+    }
+
+    private void dropOnceSilent(long id, int had) {
+        loop.after(limits.callTimeout().multipliedBy(3), () -> {
+            SortedMap<Integer, byte[]> parts = shipments.get(id);
+            if (parts != null && parts.size() > had) {
+                dropOnceSilent(id, parts.size());
+            } else {
+                remove(id);
+            }
+        });
+    }
+
+    Shipment take(Manifest manifest) {
+        List<byte[]> parts = remove(manifest.shipment());
+        if (parts.size() != manifest.parts()) {
+            throw new Unavailable("it has started anew, or waited too long for a piece");
+        }
+        return Shipment.of(manifest, parts);
+    }
+
+    private List<byte[]> remove(long id) {
+        SortedMap<Integer, byte[]> kept = shipments.remove(id);
+        List<byte[]> parts = kept == null ? List.of() : List.copyOf(kept.values());
+        bytes -= FileImages.bytesOf(parts);
+        return parts;
+    }
+}
