@@ -9,7 +9,7 @@ info:
     A 2xx is done, and durable at a quorum of the answering server's site. A 4xx was refused, and nothing changed.
     After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again.
 
-    Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, `If-Match` and `If-Unmodified-Since`, and any other condition on a write. So do `Content-Encoding`, a digest of the body, a patch's `Content-Type`, trailers, and any `Transfer-Encoding` but `chunked`.
+    Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, and a condition that the call does not list. So do `Content-Encoding`, a digest of the body, a patch's `Content-Type` on another call, trailers, and any `Transfer-Encoding` but `chunked`.
     Writes to documents, `POST /v1/tokens`, repairs, pauses, resumes, holds, limits and changes of placements take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
 
     Every `GET` also answers `HEAD`. Every answer has a `Date`, and all but the static pages have `Cache-Control: no-store`. An `Idempotency-Key` is the same key with or without double quotes.
@@ -58,11 +58,31 @@ paths:
       operationId: putDocument
       summary: Put a document
       x-role: writer
-      parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/proposal"}]
+      parameters:
+        - $ref: "#/components/parameters/reservation"
+        - $ref: "#/components/parameters/proposal"
+        - $ref: "#/components/parameters/ifMatch"
+        - {name: If-None-Match, in: header, description: Only if there is no such document., schema: {enum: ["*"]}}
+        - {name: ttl, in: query, description: "This site deletes the document after so long: never early, and normally within a minute after. A patch keeps the deadline, and a put replaces or removes it.", schema: {$ref: "#/components/schemas/Duration"}}
       requestBody:
         required: true
         description: One JSON object in UTF-8, of at most 1 MiB.
         content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Written"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    patch:
+      tags: [Documents]
+      operationId: patchDocument
+      summary: Merge an object into a document (RFC 7396)
+      description: It never creates or revives a document. Untouched values keep their text. Patches from different sites are all kept, and of one top-level field the later.
+      x-role: writer
+      parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/ifMatch"}]
+      requestBody:
+        required: true
+        description: One JSON object, with objects at most 64 deep. The result may have at most 1 MiB.
+        content: {application/merge-patch+json: {schema: {$ref: "#/components/schemas/Document"}}}
       responses:
         "200": {$ref: "#/components/responses/Written"}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -72,7 +92,7 @@ paths:
       operationId: deleteDocument
       summary: Delete a document, whether or not it exists
       x-role: writer
-      parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/proposal"}]
+      parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/proposal"}, {$ref: "#/components/parameters/ifMatch"}]
       responses:
         "200": {$ref: "#/components/responses/Written"}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -86,7 +106,7 @@ paths:
     post:
       tags: [Documents]
       operationId: reserveVersion
-      summary: Reserve a version for one put or delete, so that all its tries are one write
+      summary: Reserve a version for one put, patch or delete, so that all its tries are one write
       description: It changes nothing. The write begins with this call, so ask anew for each write. With the `proposal` of a try that went unanswered, it reserves that try's version, or gives 409 if the try's fate can no longer be told.
       x-role: writer
       parameters: [{$ref: "#/components/parameters/proposal"}]
@@ -131,7 +151,7 @@ paths:
                     items:
                       type: object
                       required: [key, version, doc]
-                      properties: {key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: A string only with `exact`.}}
+                      properties: {key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: A string only with `exact`.}, cell: {type: string, description: "With `exact`, for a document that is patched or expires: what a restore needs beside its text."}}
                   cursor: {$ref: "#/components/schemas/Cursor"}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
@@ -140,11 +160,11 @@ paths:
     post:
       tags: [Documents]
       operationId: executeOps
-      summary: Get, put and delete many documents
-      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one, or that one with another text. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429. So are the smaller batches of a token that sends one server over 1,000 writes or 4 MB a second.
+      summary: Get, put, patch and delete many documents
+      description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, patch, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one, or that one with another text. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429. So are the smaller batches of a token that sends one server over 1,000 writes or 4 MB a second.
       x-role: reader
       parameters:
-        - {name: reserved, in: query, description: Every put and delete has a `reservation`., schema: {type: boolean, default: false}}
+        - {name: reserved, in: query, description: "Every put, patch and delete has a `reservation`.", schema: {type: boolean, default: false}}
       requestBody:
         required: true
         content:
@@ -160,13 +180,18 @@ paths:
                     type: object
                     required: [op, table, key]
                     properties:
-                      op: {enum: [get, put, delete, reserve, restore]}
+                      op: {enum: [get, put, patch, delete, reserve, restore]}
                       table: {type: string}
                       tableId: {$ref: "#/components/schemas/TableId"}
                       key: {type: string}
-                      doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: "An object for a put. For a restore, a string as an `exact` scan gave it."}
+                      doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: "An object for a put or patch. For a restore, a string as an `exact` scan gave it."}
                       version: {$ref: "#/components/schemas/Version", description: Only for a restore.}
-                      reservation: {$ref: "#/components/schemas/Reservation", description: "For a put or delete, with `reserved`."}
+                      reservation: {$ref: "#/components/schemas/Reservation", description: "For a put, patch or delete, with `reserved`."}
+                      ifMatch: {type: string, description: "As `If-Match`, but a bare version, or `*`."}
+                      ifNoneMatch: {enum: ["*"], description: Only for a put.}
+                      ttl: {$ref: "#/components/schemas/Duration", description: Only for a put.}
+                      atLeast: {$ref: "#/components/schemas/Version", description: Only for a get. The batch waits for a second in all.}
+                      cell: {type: string, description: "For a restore, if the `exact` scan gave one."}
       responses:
         "200":
           description: One result for each op, in the same order, with the status and code of the single call.
@@ -1176,6 +1201,7 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    ifMatch: {name: If-Match, in: header, description: "Only if the document has this one `ETag`, or any for `*`. It holds among the requests of one site, and not between sites.", schema: {type: string}}
     table: {name: table, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.:-]{0,127}$"}}
     tableId: {name: tableId, in: query, description: "Only the table with this id, and no other of its name.", schema: {$ref: "#/components/schemas/TableId"}}
     proposal: {name: proposal, in: query, description: "`STAMP.MICROS.NONCE.SHA256`, for the first try of a plain write, in place of a reservation. The answers to reservations and to proposals have the header `Decant-Clock: STAMP.MICROS`. Add to that time all that has passed since that request was sent. NONCE is 16 random hex digits, and SHA256 is the body's, in hex. `409 proposal-overtaken` or `proposal-mistimed` changes nothing: take a reservation then. `Decant-Replaced` gives the timestamp of the version that the key had, or 0.", schema: {type: string}}
@@ -1231,7 +1257,7 @@ components:
   schemas:
     Document: {type: object, additionalProperties: true}
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
-    Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. It does not expire."}
+    Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. For a conditional write or a patch it is good for at least ten minutes, and for a plain write for ever."}
     TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
     Feed: {type: object, required: [name, tablePrefix], properties: {name: {type: string}, tablePrefix: {type: string}}}
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
@@ -1486,7 +1512,8 @@ components:
       oneOf:
         - {type: string, pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-query`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
         - {const: malformed-request, title: "400", description: It is not HTTP/1.1.}
-        - {const: unsupported-condition, title: "400", description: "Sites take writes with no consensus, so a condition such as `If-Match` cannot be kept."}
+        - {const: unsupported-condition, title: "400", description: The call does not take this condition.}
+        - {const: invalid-ttl, title: "400", description: "It is no duration above zero, or not on a put."}
         - {const: unsupported-header, title: "400", description: The call cannot do what a header asks for.}
         - {const: unknown-placement, title: "400", description: No such placement takes tables.}
         - {const: same-shape, title: "400", description: The table has that placement and shard count already.}
@@ -1510,6 +1537,8 @@ components:
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
         - {const: proposal-mistimed, title: "409", description: The proposal is not of this site's clock.}
         - {const: proposal-overtaken, title: "409", description: The key has a greater version than the proposal.}
+        - {const: reservation-reused, title: "409", description: Another conditional write or patch has had this reservation.}
+        - {const: table-not-upgraded, title: "409", description: "Conditions, patches and a `ttl` wait until the upgrade has copied the table."}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}
         - {const: table-not-ready, title: "409", description: It is still being created.}
         - {const: table-deleted, title: "409", description: "The table that this idempotency key created, found or moved has been deleted."}
@@ -1540,6 +1569,8 @@ components:
         - {const: feed-expired, title: "410", description: "The logs no longer reach back to it. Delete it, create it again, and then scan its tables."}
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 valid ones already."}
+        - {const: reservation-expired, title: "410", description: Nobody remembers any more whether an earlier try took effect.}
+        - {const: condition-failed, title: "412", description: The document is not as `If-Match` or `If-None-Match` says.}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}
         - {const: batch-too-large, title: "413", description: "It is over 1,000 ops or 16 MiB."}
         - {const: body-too-large, title: "413", description: The body is over this call's limit.}

@@ -74,6 +74,10 @@ class BackupIT {
         decant(fresh, "restore", backup, "--table", "saved:odd", "--as", "beside")
                 .exits(OK);
         assertHolds(fresh, "beside", ACKNOWLEDGED.get("saved:odd"));
+        assertThat(fresh.client("us-east").documents("beside").scanExact(0, 1))
+                .filteredOn(it -> it.cell() != null)
+                .extracting(Document::key)
+                .containsExactlyInAnyOrder("expiring", "patched");
         decant(fresh, "table", "create", "taken", "--placement", "cold", "--shards", 2)
                 .exits(OK);
         decant(fresh, "restore", backup, "--table", "saved:odd", "--as", "taken")
@@ -103,6 +107,29 @@ class BackupIT {
         put(client, "saved:odd", "largest", "{" + "\n".repeat((1 << 20) - 2) + "}");
         client.documents("saved:odd").put("deleted", "{}").execute();
         client.documents("saved:odd").delete("deleted").execute();
+        amend(cluster, "created", "put", "{ \"a\": 1 }", "--if-absent");
+        decant(cluster, "doc", "put", "saved:odd", "created", "{}", "--if-absent")
+                .exits(REFUSED);
+        decant(cluster, "doc", "delete", "saved:odd", "created", "--if-match", "0", "--yes")
+                .exits(REFUSED);
+        amend(cluster, "expiring", "put", "{}", "--ttl", "1d");
+        String version = amend(cluster, "patched", "put", "{ \"a\": 1.50, \"b\": 2 }", "--ttl", "1d");
+        amend(cluster, "patched", "patch", "{\"b\":null,\"\\ud800\":{}}", "--if-match", version);
+    }
+
+    private static String amend(LocalCluster cluster, String key, String verb, String... rest) {
+        decant(
+                        cluster,
+                        Stream.concat(Stream.of("doc", verb, "saved:odd", key), Stream.of(rest))
+                                .toArray())
+                .exits(OK);
+        Document document = cluster.client("us-east")
+                .documents("saved:odd")
+                .get(key)
+                .execute()
+                .orElseThrow();
+        ACKNOWLEDGED.get("saved:odd").put(key, document);
+        return document.version();
     }
 
     private static void put(DecantClient client, String table, String key, String json) {

@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version compares as a plain string with the key's other versions: the greater wins
  * @param json the document's text
+ * @param cell in an exact scan, what a restore needs beside the text of a document that is patched or expires. Otherwise null
  */
 public record Document(
         @Nullable String key,
         @Nullable String version,
 
         @JsonProperty("doc") @JsonRawValue @JsonDeserialize(using = Json.Verbatim.class)
-        String json) {
+        String json,
+
+        @Nullable String cell) {
+    public Document(@Nullable String key, @Nullable String version, String json) {
+        this(key, version, json, null);
+    }
 
     /**
      * Reads {@code {"key", "version", "doc"}}, the form in a scan and in an export. What is left out is null. So is the
@@ -29,7 +35,7 @@ public record Document(
         if (read == null) {
             throw new IllegalArgumentException("an entry must be a JSON object");
         }
-        return new Document(Json.keyIn(entry, "key", "doc"), read.version(), read.json());
+        return new Document(Json.keyIn(entry, "key", "doc"), read.version(), read.json(), read.cell());
     }
 
     /** A document that has its key in one of its own fields. The key is null unless that is one string or whole number. */

@@ -50,13 +50,34 @@ public final class Documents {
 
     /** Stores one JSON object, and gives its version. */
     public Call<String> put(String key, String json) {
+        return put(key, json, WriteOptions.NONE);
+    }
+
+    /** The same, under a condition or with a time to live. */
+    public Call<String> put(String key, String json, WriteOptions options) {
         byte[] content = Request.wellFormed(json).getBytes(UTF_8);
-        return write(key, Request.put("tables", table, "docs", key).content(content));
+        return write(key, Request.put("tables", table, "docs", key).content(content), options);
+    }
+
+    /** Merges a JSON object into the document (RFC 7396), and gives the new version. It is refused if there is no document. */
+    public Call<String> patch(String key, String json) {
+        return patch(key, json, WriteOptions.NONE);
+    }
+
+    /** The same, under a condition. */
+    public Call<String> patch(String key, String json, WriteOptions options) {
+        byte[] content = Request.wellFormed(json).getBytes(UTF_8);
+        return write(key, Request.patch("tables", table, "docs", key).content(content), options);
     }
 
     /** Gives the version of the deletion, whether or not there was a document. */
     public Call<String> delete(String key) {
-        return write(key, Request.delete("tables", table, "docs", key));
+        return delete(key, WriteOptions.NONE);
+    }
+
+    /** The same, under a condition. */
+    public Call<String> delete(String key, WriteOptions options) {
+        return write(key, Request.delete("tables", table, "docs", key), options);
     }
 
     /** The documents whose keys begin so, by their UTF-8 bytes. The prefix must contain the table's {@link Table#keySeparator}. */
@@ -109,9 +130,12 @@ public final class Documents {
         return new Listing<>(transport, request, "docs", Document.class);
     }
 
-    private Call<String> write(String key, Request request) {
-        Request reserve = Request.post("tables", table, "reservations", key);
-        return new Writes(transport).plain(reserve.query("tableId", tableId), request.query("tableId", tableId));
+    private Call<String> write(String key, Request request, WriteOptions options) {
+        Request reserve = Request.post("tables", table, "reservations", key).query("tableId", tableId);
+        Request write = options.applyTo(request.query("tableId", tableId));
+        return options.equals(WriteOptions.NONE) && !request.method().equals("PATCH")
+                ? new Writes(transport).plain(reserve, write)
+                : new Writes(transport).single(reserve, write);
     }
 
     private static Document document(String key, HttpResponse<byte[]> response) {

@@ -52,14 +52,14 @@ final class HttpSender {
         if (site.get() != null) {
             builder.header(SITE, site.get());
         }
-        if (request.idempotencyKey() != null) {
-            builder.header("Idempotency-Key", request.idempotencyKey());
-        }
+        request.headers().forEach(builder::header);
         if (request.content() == null) {
             return builder.method(request.method(), mayRepeat ? BodyPublishers.noBody() : new SentOnce())
                     .build();
         }
-        return builder.header("Content-Type", "application/json")
+        return builder.header(
+                        "Content-Type",
+                        request.method().equals("PATCH") ? "application/merge-patch+json" : "application/json")
                 .method(request.method(), BodyPublishers.ofByteArray(request.content()))
                 .build();
     }

@@ -48,13 +48,30 @@ public record Op(
         return new Op("put", table, null, key, null, json, null);
     }
 
+    /** Merges a JSON object into the document (RFC 7396). */
+    public static Op patch(String table, String key, String json) {
+        return new Op("patch", table, null, key, null, json, null);
+    }
+
     public static Op delete(String table, String key) {
         return new Op("delete", table, null, key, null, null, null);
     }
 
     /** Stores an entry of {@link Documents#scanExact} as it was, unless its key has a greater version. For operators. */
     public static Op restore(String table, Document exact) {
-        return new Op("restore", table, null, exact.key(), exact.version(), exact.json(), null);
+        return new Op(
+                "restore",
+                table,
+                null,
+                exact.key(),
+                exact.version(),
+                exact.json(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                exact.cell());
     }
 
     /** The same op, for the table with this {@link Table#id} and no later one of its name. */
@@ -118,12 +135,12 @@ public record Op(
         return op.equals("get");
     }
 
-    boolean isPutOrDelete() {
-        return op.equals("put") || op.equals("delete");
+    boolean isWrite() {
+        return op.equals("put") || op.equals("delete") || op.equals("patch");
     }
 
     boolean lacksReservation() {
-        return isPutOrDelete() && reservation == null;
+        return isWrite() && reservation == null;
     }
 
     /**

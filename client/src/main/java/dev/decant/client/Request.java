@@ -6,21 +6,16 @@ import static java.util.stream.Collectors.joining;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What to send, to whichever server.
- *
- * @param idempotencyKey lets a server know a request that is sent again; otherwise null
  */
-record Request(
-        String method,
-        String target,
-        byte @Nullable [] content,
-        @Nullable String idempotencyKey,
-        Effect effect) {
+record Request(String method, String target, byte @Nullable [] content, Map<String, String> headers, Effect effect) {
     private static final Pattern WAIT = Pattern.compile("[?&]wait=([0-9]{1,9})ms$");
 
     /** What a try does that arrives. */
@@ -46,6 +41,10 @@ record Request(
         return of("DELETE", path);
     }
 
+    static Request patch(String... path) {
+        return of("PATCH", path);
+    }
+
     static Request post(String... path) {
         return of("POST", path);
     }
@@ -56,7 +55,7 @@ record Request(
             return this;
         }
         String pair = (target.contains("?") ? "&" : "?") + name + "=" + encode(value.toString());
-        return new Request(method, target + pair, content, idempotencyKey, effect);
+        return new Request(method, target + pair, content, headers, effect);
     }
 
     Request body(Object value) {
@@ -64,15 +63,21 @@ record Request(
     }
 
     Request content(byte[] json) {
-        return new Request(method, target, json, idempotencyKey, effect);
+        return new Request(method, target, json, headers, effect);
     }
 
     Request idempotencyKey(String key) {
-        return new Request(method, target, content, key, effect);
+        return header("Idempotency-Key", key);
+    }
+
+    Request header(String name, String value) {
+        Map<String, String> all = new TreeMap<>(headers);
+        all.put(name, value);
+        return new Request(method, target, content, all, effect);
     }
 
     Request with(Effect other) {
-        return new Request(method, target, content, idempotencyKey, other);
+        return new Request(method, target, content, headers, other);
     }
 
     boolean changesSomething() {
@@ -121,7 +126,7 @@ record Request(
                 method,
                 Arrays.stream(path).map(Request::encode).collect(joining("/", "/v1/", "")),
                 null,
-                null,
+                Map.of(),
                 method.equals("GET") ? Effect.NONE : Effect.REPEATABLE);
     }
 

@@ -112,7 +112,7 @@ final class Transport {
             }
             // A refusal promises that nothing changed, which an earlier attempt may have made untrue.
             return failedFuture(
-                    mayTakeEffect
+                    mayTakeEffect && !Refused.isRuling(problem.code())
                             ? new Unanswered(
                                     "one try went unanswered, and then: " + problem.getMessage(), true, problem)
                             : problem);

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes all tries of a put or delete one write. It first reserves a version, which changes nothing, and then sends that
+ * Makes all tries of a put, patch or delete one write. It first reserves a version, which changes nothing, and then sends that
  * with every try. Without one, a try that was given up could get a later version than the caller's next write.
  */
 record Writes(Transport transport) {
@@ -123,7 +123,7 @@ record Writes(Transport transport) {
                 if (writtenLater.contains(nameOf(op))) {
                     safe.set(i, Op.Result.failed(it.status(), it.code(), it.detail(), null));
                 }
-            } else if (op.isPutOrDelete() && (it.succeeded() || isWorthARetry(it.status()))) {
+            } else if (op.isWrite() && (it.succeeded() || isWorthARetry(it.status()))) {
                 writtenLater.add(nameOf(op));
             }
         }
@@ -221,7 +221,7 @@ record Writes(Transport transport) {
     }
 
     private Call<List<Op.Result>> together(List<Op> ops) {
-        if (ops.stream().noneMatch(Op::isPutOrDelete)) {
+        if (ops.stream().noneMatch(Op::isWrite)) {
             return send(ops, Effect.REPEATABLE);
         }
         if (ops.stream().noneMatch(Op::lacksReservation)) {
@@ -286,7 +286,7 @@ record Writes(Transport transport) {
 
     /** A refusal promises that nothing changed, which an earlier try of the batch may have made untrue. */
     private static Op.Result failure(Op op, Op.Result answer, boolean isRepeat) {
-        if (isRepeat && answer.status() < 500 && !op.isGet()) {
+        if (isRepeat && answer.status() < 500 && !op.isGet() && !DecantException.Refused.isRuling(answer.code())) {
             return Op.Result.failed(503, "unavailable", "one try went unanswered, and then: " + answer.detail(), op);
         }
         boolean mayLandTwice = answer.status() >= 500 && op.lacksReservation();

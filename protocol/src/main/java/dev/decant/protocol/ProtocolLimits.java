@@ -52,6 +52,35 @@ public interface ProtocolLimits {
         return Duration.ofSeconds(2);
     }
 
+    default int requestsPerRound() {
+        return 256;
+    }
+
+    /** A round takes no more patches once it has worked through this many bytes, so that it never holds up the loop for long. */
+    default long bytesPerRound() {
+        return 4 << 20;
+    }
+
+    /** With more than these, a key's rulings are filed apart from its record. */
+    default int rulingsInRecord() {
+        return 8;
+    }
+
+    /** No round is begun for a request that has waited this long. */
+    default Duration roundPatience() {
+        return Duration.ofSeconds(15);
+    }
+
+    /** Whole seconds, by which a site's count advances. */
+    default Duration countStep() {
+        return Duration.ofSeconds(10);
+    }
+
+    /** Of that count. A reservation is good for a conditional write or a patch for at least this long. */
+    default Duration epochLength() {
+        return Duration.ofMinutes(10);
+    }
+
     default long scanBytes() {
         return 2 << 20;
     }

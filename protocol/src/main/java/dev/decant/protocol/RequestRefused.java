@@ -9,8 +9,10 @@ public final class RequestRefused extends RuntimeException {
     public enum Kind implements Coded {
         INVALID(1),
         NOT_FOUND(2),
+        CONFLICT(3),
         GONE(10),
-        CONFLICT(3);
+        CONDITION_FAILED(5),
+        TOO_LARGE(6);
 
         private final int code;
 
@@ -36,6 +38,17 @@ public final class RequestRefused extends RuntimeException {
     public static RequestRefused noTable(String table) {
         return new RequestRefused(
                 Kind.NOT_FOUND, "table-not-found", "there is no table " + table + ", or it is not ready yet");
+    }
+
+    public static RequestRefused noDocument() {
+        return new RequestRefused(Kind.NOT_FOUND, "document-not-found", "the table has no document with this key");
+    }
+
+    public static RequestRefused reservationExpired() {
+        return new RequestRefused(
+                Kind.GONE,
+                "reservation-expired",
+                "this reservation is too old: read the document to see whether an earlier try took effect");
     }
 
     public Kind kind() {

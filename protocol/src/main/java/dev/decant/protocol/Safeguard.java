@@ -17,6 +17,30 @@ public enum Safeguard {
     FAIL_LATE,
     /** A version that a client proposes is taken only if its key has no other that is as great. {@code Documents} */
     PROPOSAL_GOES_ABOVE,
+    /** A replica accepts no value under a lesser ballot than it has promised. {@code BallotKeeper} */
+    PROMISES_BIND,
+    /** A round goes on from the row that was accepted last, which may not be in the table yet. {@code Round} */
+    INHERIT_ROW,
+    /** A round has its value accepted even if it refuses every request. {@code Round} */
+    ACCEPT_REFUSALS,
+    /** A request that a round has ruled on keeps that ruling. {@code Round} */
+    RULINGS_STAND,
+    /** A round checks the lease and the view after its read, and after its write. {@code Round} */
+    ROUND_CHECKS_VIEW,
+    /** A request of a closed epoch is refused, as its ruling may be forgotten. {@code Round} */
+    REFUSE_CLOSED,
+    /** An epoch is closed only once its values that are under way have been finished. {@code BallotGroups} */
+    FINISH_BEFORE_CLOSE,
+    /** A conditional write keeps the root of the row that it replaces. {@code Change} */
+    KEEP_ROOT,
+    /** A patch is stamped above those of every site that the row has. {@code Change} */
+    PATCH_ABOVE_ALL_SITES,
+    /** An expiry looks at the deadline in its own round. {@code Change} */
+    EXPIRY_CHECKS_ROW,
+    /** Its marker has the least version that hides the document. {@code Change} */
+    LEAST_EXPIRY,
+    /** A deadline allows for the step of the count that is under way. {@code SiteCounts} */
+    DEADLINE_HAS_SLACK,
     /** Two answers are a quorum only if neither knows a later term for the other. {@code Voice} */
     TERMS,
     /** A read gives a quorum what only one of its two replicas had, before it answers. {@code QuorumRows} */

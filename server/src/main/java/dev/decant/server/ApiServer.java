@@ -69,11 +69,13 @@ final class ApiServer implements ProcessRole {
                 new BodyParser(loop, Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true)));
         DocumentWrites writes = new DocumentWrites(
                 role.documents(),
+                role.rounds(),
+                role.counts(),
                 new ReservationSecrets(loop, components.ports().metadata(), new SecureRandom()));
         return List.of(
                 new DocumentRoutes(role.documents(), writes, parser),
                 new OpsRoutes(loop, writes, parser, new ImportThrottle(loop, role.repairs()::hasBacklog)),
-                new ScanRoutes(role.documents()),
+                new ScanRoutes(role.documents(), role.counts()),
                 new TableRoutes(role.tables(), components.ports()),
                 new FeedRoutes(role.feeds(), writes.secrets()),
                 new MoveRoutes(role.moves()),

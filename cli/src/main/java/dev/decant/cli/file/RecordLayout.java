@@ -64,7 +64,7 @@ sealed interface RecordLayout {
      */
     record Entry(boolean isExact) implements RecordLayout {
         private static final List<String> FIELDS = List.of("key", "version", "doc");
-        private static final Pattern VERSION = Pattern.compile("\"[0-9a-f]{32}\"|null");
+        private static final Pattern VERSION = Pattern.compile("\"[0-9a-f]{32}(?:[0-9a-f]{16})*+\"|null");
         private static final String ADVICE = ". If each record is a document, name its key with --key FIELD";
 
         @Override
@@ -80,7 +80,12 @@ sealed interface RecordLayout {
                 throw raw.bad("needs one \"key\" and one object \"doc\"" + ADVICE);
             }
             if (isExact) {
-                return new Document(keyIn(raw, key), version == null ? null : version.text(), doc.json());
+                Field cell = only(raw, fields, "cell");
+                return new Document(
+                        keyIn(raw, key),
+                        version == null ? null : version.text(),
+                        doc.json(),
+                        cell == null ? null : cell.text());
             }
             List<Field> others = fields.stream().filter(Entry::isUsersOwn).toList();
             if (!others.isEmpty()) {

@@ -7,6 +7,7 @@ import dev.decant.client.Document;
 import dev.decant.client.Documents;
 import dev.decant.client.KeyOrder;
 import dev.decant.client.Tables;
+import dev.decant.client.WriteOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Parameters;
 
                 Examples:
                   decant doc put reviews r1 '{"stars": 5}'
+                  decant doc patch reviews r1 '{"state": "approved"}'
                   decant doc get reviews r1
                   decant doc list reviews p7/ --order desc --limit 20
                   decant doc import reviews reviews.jsonl --key id
@@ -33,12 +35,12 @@ import picocli.CommandLine.Parameters;
                   decant doc export reviews --deleted | decant doc import restored""")
 public final class DocVerbs {
     /** Names one document. */
-    static final class Which {
+    static class Which {
         @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
         private String table;
 
         @Parameters(index = "1", paramLabel = "KEY", description = "Up to 1,024 bytes of UTF-8.")
-        private String key;
+        String key;
 
         /** By id, so that a write that arrives late cannot land in the next table of the name. */
         Documents forWriting(CommandSession session) {
@@ -51,6 +53,34 @@ public final class DocVerbs {
         @Override
         public String toString() {
             return key + " in " + table;
+        }
+    }
+
+    /** What the document must be for a write to apply. */
+    static final class Expected {
+        @Option(
+                names = "--if-match",
+                paramLabel = "VERSION",
+                description = "Only if the document has this version, or any for '*'. It holds within one site.")
+        private @Nullable String version;
+
+        WriteOptions options() {
+            return new WriteOptions(version, false, null);
+        }
+    }
+
+    /** Names one document, and gives a text for it. */
+    static final class WithBody extends Which {
+        @Parameters(
+                index = "2",
+                paramLabel = "JSON",
+                arity = "0..1",
+                description = "A JSON object, or @FILE (default: standard input).")
+        private @Nullable String json;
+
+        String read() throws IOException {
+            String source = json == null || json.equals("-") ? "@-" : json;
+            return source.startsWith("@") ? InputFile.read(LocalPath.parse(source.substring(1))) : source;
         }
     }
 
@@ -87,30 +117,50 @@ public final class DocVerbs {
 
     @Command(description = "Store a document, and print its version.")
     void put(
-            @Mixin Which which,
-            @Parameters(
-                            index = "2",
-                            paramLabel = "JSON",
-                            arity = "0..1",
-                            description = "A JSON object, or @FILE (default: standard input).")
-                    String json,
+            @Mixin WithBody which,
+            @Mixin Expected expected,
+            @Option(names = "--if-absent", description = "Only if there is no such document.") boolean ifAbsent,
+            @Option(names = "--ttl", paramLabel = "DURATION", description = "Delete it after so long (default: never).")
+                    Duration ttl,
             @Mixin ChangeSession change)
             throws IOException {
         Documents documents = which.forWriting(change);
-        String source = json == null || json.equals("-") ? "@-" : json;
-        String text = source.startsWith("@") ? InputFile.read(LocalPath.parse(source.substring(1))) : source;
+        String text = which.read();
         if (change.isDryRun()) {
             change.proceedsTo((documents.get(which.key).execute().isPresent() ? "replace " : "add ") + which);
         } else {
-            change.show(new Written(which.key, documents.put(which.key, text).execute()), Written::version);
+            change.show(
+                    new Written(
+                            which.key,
+                            documents
+                                    .put(which.key, text, new WriteOptions(expected.version, ifAbsent, ttl))
+                                    .execute()),
+                    Written::version);
+        }
+    }
+
+    @Command(description = "Merge an object into a document, and print its version. A null removes its field.")
+    void patch(@Mixin WithBody which, @Mixin Expected expected, @Mixin ChangeSession change) throws IOException {
+        Documents documents = which.forWriting(change);
+        String text = which.read();
+        if (change.proceedsTo("patch " + which)) {
+            change.show(
+                    new Written(
+                            which.key,
+                            documents.patch(which.key, text, expected.options()).execute()),
+                    Written::version);
         }
     }
 
     @Command(description = "Delete a document, and print the version of the deletion.")
-    void delete(@Mixin Which which, @Mixin ChangeSession.Destructive change) {
+    void delete(@Mixin Which which, @Mixin Expected expected, @Mixin ChangeSession.Destructive change) {
         Documents documents = which.forWriting(change);
         if (change.proceedsTo("delete " + which)) {
-            change.show(new Written(which.key, documents.delete(which.key).execute()), Written::version);
+            change.show(
+                    new Written(
+                            which.key,
+                            documents.delete(which.key, expected.options()).execute()),
+                    Written::version);
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -112,7 +113,8 @@ final class Import {
 
         void add(Line line) {
             waiting.put(line.document().key(), line);
-            characters += line.document().json().length();
+            characters += line.document().json().length()
+                    + Objects.requireNonNullElse(line.document().cell(), "").length();
             if (waiting.size() == BATCH_DOCUMENTS || characters >= BATCH_CHARACTERS) {
                 flush();
                 terminal.progress("importing", tally.total().toString());

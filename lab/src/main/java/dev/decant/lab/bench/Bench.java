@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             WearBench.class,
             RequestsBench.class,
             ReadsBench.class,
+            RoundsBench.class,
             YcsbBench.class,
             SizeBench.class,
             NodeBench.class

@@ -12,6 +12,7 @@ import dev.decant.lab.faults.scenario.OrderedReads;
 import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
+import dev.decant.lab.faults.scenario.RoundsUnderFaults;
 import dev.decant.lab.faults.scenario.SilentNode;
 import dev.decant.lab.faults.scenario.SiteReboot;
 import dev.decant.lab.faults.scenario.SiteRetirement;
@@ -55,6 +56,7 @@ public enum Scenario {
     READS(ScenarioClusterShape.REPLICAS, OrderedReads::run),
     FLAPPING(ScenarioClusterShape.RINGS, NetworkScenarios::flapping),
     CLOCKS(ScenarioClusterShape.RINGS, NetworkScenarios::clocks),
+    ROUNDS(ScenarioClusterShape.REPLICAS, RoundsUnderFaults::run),
     NEW_CREDENTIALS(ScenarioClusterShape.SECURE, CredentialChange::run),
     OVERLOAD(ScenarioClusterShape.REPLICAS, Overload::run),
     SOAK(ScenarioClusterShape.REPLICAS, Soak::run),

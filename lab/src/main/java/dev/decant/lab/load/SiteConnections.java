@@ -70,7 +70,8 @@ public final class SiteConnections implements AutoCloseable {
         }
     }
 
-    private record Call(HttpMethod method, String path, byte[] body, CompletableFuture<HttpAnswer> answer) {}
+    private record Call(
+            HttpMethod method, String path, byte[] body, String ifMatch, CompletableFuture<HttpAnswer> answer) {}
 
     private final int index;
     private final String name;
@@ -141,7 +142,17 @@ public final class SiteConnections implements AutoCloseable {
     }
 
     CompletableFuture<HttpAnswer> call(Optional<URI> only, HttpMethod method, String path, byte[] body) {
-        Call call = new Call(method, path, body, new CompletableFuture<>());
+        return call(only, new Call(method, path, body, "", new CompletableFuture<>()));
+    }
+
+    /** To any server, if the document has that tag. */
+    public CompletableFuture<HttpAnswer> callIfMatch(String etag, String method, String path, String body) {
+        return call(
+                Optional.empty(),
+                new Call(HttpMethod.valueOf(method), path, body.getBytes(UTF_8), etag, new CompletableFuture<>()));
+    }
+
+    private CompletableFuture<HttpAnswer> call(Optional<URI> only, Call call) {
         Optional<Server> named = only.map(url -> servers.get(servers().indexOf(url)));
         int othersToTry = only.isPresent() ? 0 : Math.min(3, servers.size() - 1);
         int loop = Math.floorMod(turn.getAndIncrement(), loops.size());
@@ -188,6 +199,9 @@ public final class SiteConnections implements AutoCloseable {
     private FullHttpRequest request(Call call, URI server) {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, call.method(), call.path(), Unpooled.wrappedBuffer(call.body()));
+        if (!call.ifMatch().isEmpty()) {
+            request.headers().set(HttpHeaderNames.IF_MATCH, call.ifMatch());
+        }
         request.headers()
                 .add(HttpHeaderNames.HOST, server.getAuthority())
                 .add(HttpHeaderNames.AUTHORIZATION, authorization);

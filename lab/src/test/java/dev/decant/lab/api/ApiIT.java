@@ -60,6 +60,13 @@ class ApiIT {
     }
 
     @Nested
+    class Rounds extends RoundCases {
+        Rounds() {
+            super(sites);
+        }
+    }
+
+    @Nested
     class Moves extends MoveCases {
         Moves() {
             super(sites);

@@ -66,16 +66,18 @@ abstract class DocumentCases {
         byte[] empty = "{}".getBytes(UTF_8);
         for (OpenApi.Operation call : api.reference().operations()) {
             String path = call.pathWith(table);
-            api.send(call.method(), path + "?ttl=1h", new byte[0]).expect(400, "invalid-query");
-            api.send(call.method(), path, new byte[0], "If-Match", "\"1\"").expect(400, "unsupported-condition");
+            api.send(call.method(), path + "?expires=1h", new byte[0]).expect(400, "invalid-query");
+            boolean writesDocument =
+                    !call.method().equals("GET") && call.pattern().endsWith("/docs/{key}");
+            api.send(call.method(), path, new byte[0], writesDocument ? "If-Unmodified-Since" : "If-Match", "\"1\"")
+                    .expect(400, "unsupported-condition");
             if (!call.role().isEmpty()) {
-                boolean isDocument =
-                        call.method().equals("PUT") && call.pattern().endsWith("{key}");
+                boolean isDocument = writesDocument && !call.method().equals("DELETE");
                 api.send(call.method(), path, (isDocument ? "[]" : "{\"ttl\":1}").getBytes(UTF_8))
                         .expect(400);
             }
         }
-        api.send("PUT", doc(table, "k"), empty, "If-None-Match", "*").expect(400, "unsupported-condition");
+        api.send("PATCH", doc(table, "k") + "?ttl=1h", empty).expect(400, "invalid-query");
         api.send("PUT", doc(table, "k"), empty, "Idempotency-Key", "1").expect(400, "unsupported-header");
         api.get("/v1/tables/strict/docs?prefix=a").expect(400, "invalid-query");
         api.get("/v1/tables/strict/docs?limit=1&limit=2").expect(400, "invalid-query");

@@ -24,6 +24,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.DocumentWrites;
 import dev.decant.server.api.ProposedWrites;
+import dev.decant.server.api.WriteRequest;
 import dev.decant.server.http.Caller;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
@@ -173,10 +174,11 @@ class DocumentWritesTest {
         for (int batches = 0; batches < 20; batches++) {
             AtomicLong latest = new AtomicLong();
             CompletableFuture<Void> heldUp = new CompletableFuture<>();
-            CompletableFuture<Version> first = two.write(TABLE, KEY, DOCUMENT, null, heardAfter(heldUp), latest);
+            CompletableFuture<String> first =
+                    two.write(TABLE, KEY, WriteRequest.plain(DOCUMENT), null, heardAfter(heldUp), latest);
             world.runFor(Duration.ofSeconds(1));
 
-            Version second = world.await(two.write(TABLE, KEY, null, null, () -> true, latest));
+            String second = world.await(two.write(TABLE, KEY, WriteRequest.plain(null), null, () -> true, latest));
             heldUp.complete(null);
 
             assertThat(second).isGreaterThan(world.await(first));
@@ -410,6 +412,8 @@ class DocumentWritesTest {
         Ports ports = portsOf(server);
         return new DocumentWrites(
                 server.role().documents(),
+                server.role().rounds(),
+                server.role().counts(),
                 new ReservationSecrets(
                         ports.loop(), ports.metadata(), ports.loop().random()));
     }

@@ -29,6 +29,8 @@ import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.rounds.Rounds;
+import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.catalog.StoreClient;
@@ -43,6 +45,8 @@ public final class ServerRole {
     private final ServerLease lease;
     private final Documents documents;
     private final Feeds feeds;
+    private final Rounds rounds;
+    private final SiteCounts counts;
     private final TableCommands tables;
     private final MoveCommands moves;
     private final RepairRequests repairs;
@@ -77,6 +81,8 @@ public final class ServerRole {
         lease = new ServerLease(ports, settings, run, cache);
         documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
         feeds = new Feeds(ports, limits, client, catalogAccess.catalog(), documents);
+        rounds = new Rounds(ports, limits, client.ballots(), documents.views());
+        counts = new SiteCounts(ports, limits, client.ballots());
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);
@@ -135,6 +141,14 @@ public final class ServerRole {
 
     public Feeds feeds() {
         return feeds;
+    }
+
+    public Rounds rounds() {
+        return rounds;
+    }
+
+    public SiteCounts counts() {
+        return counts;
     }
 
     public TableCommands tables() {

@@ -12,6 +12,7 @@ import dev.decant.protocol.lease.ViewCache;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
@@ -22,6 +23,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -182,6 +184,28 @@ public final class Documents {
                 isWanted);
     }
 
+    /** Of a document that expires. If its tries have different deadlines, the latest counts. */
+    public CompletableFuture<Version> put(
+            Reservation reservation, byte[] document, Amendments.Deadline deadline, BooleanSupplier isWanted) {
+
+        return guard.run(
+                        reservation.table(),
+                        view -> serving(view)
+                                .requireMerging()
+                                .thenApply(merges -> Row.document(
+                                                view.key(reservation.key()), reservation.version(), document)
+                                        .until(deadline)))
+                .thenCompose(row -> store(reservation.table(), view -> row, isWanted));
+    }
+
+    /** For rounds, under this server's lease. */
+    public TableViews views() {
+        return table -> guard.hold(table).thenApply(held -> {
+            sites.requireNotRetired();
+            return held;
+        });
+    }
+
     public CompletableFuture<Version> delete(Reservation reservation, BooleanSupplier isWanted) {
         return store(
                 reservation.table(),
@@ -191,11 +215,16 @@ public final class Documents {
 
     /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
     public CompletableFuture<Version> restore(TableRef table, Key key, Version version, byte[] document) {
-        record Checked(TableRef table, Row row) {}
         long salt = ports.loop().random().nextLong();
+        return restore(table, key, placed -> Row.restored(placed, version, document, salt));
+    }
+
+    /** The same for any row, which is made for the key with the hash that it has in the table. */
+    public CompletableFuture<Version> restore(TableRef table, Key key, Function<Key, Row> rowOf) {
+        record Checked(TableRef table, Row row) {}
         return guard.run(
                         table,
-                        view -> checkRestore(view, Row.restored(view.key(key), version, document, salt))
+                        view -> checkRestore(view, rowOf.apply(view.key(key)))
                                 .thenApply(it -> new Checked(TableRef.of(table.name(), view.incarnation()), it)))
                 .thenCompose(checked -> store(checked.table(), view -> checked.row(), () -> true));
     }
@@ -319,17 +348,26 @@ public final class Documents {
             throw new RequestRefused(
                     RequestRefused.Kind.INVALID, "invalid-version", "so great a version needs a table with that floor");
         }
-        return serving(view).newest(row.key()).thenApply(newest -> {
-            Row same = newest.filter(it -> it.version().equals(row.version()) && it.isIntact())
-                    .orElse(row);
-            if (same.isDeletion() || !same.document().equals(row.document())) {
-                throw new RequestRefused(
-                        RequestRefused.Kind.CONFLICT,
-                        "version-taken",
-                        "the key has this version with another text; to change the text, put it");
-            }
-            return same;
-        });
+        LiveSet live = serving(view);
+        DocumentVersion version = row.shownVersion();
+        return (row.isAmended() ? live.requireMerging() : Async.done())
+                .thenCompose(merges -> live.newest(row.key()))
+                .thenApply(newest -> {
+                    Row same = newest.filter(it -> it.version().equals(row.version())
+                                    && it.isIntact()
+                                    && it.shownVersion().turn().equals(version.turn()))
+                            .orElse(row);
+                    if (same.isDeletion()
+                            || !Arrays.equals(same.baseText(), row.baseText())
+                            || (same.shownVersion().equals(version)
+                                    && !same.document().equals(row.document()))) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.CONFLICT,
+                                "version-taken",
+                                "the key has this version with another text; to change the text, put it");
+                    }
+                    return row.isAmended() ? row : same;
+                });
     }
 
     private CompletableFuture<Version> store(TableRef table, Function<TableView, Row> rowIn, BooleanSupplier isWanted) {
@@ -339,7 +377,7 @@ public final class Documents {
                     LiveSet live = serving(view);
                     Row row = rowIn.apply(view);
                     if (!isWanted.getAsBoolean()) {
-                        throw new Unavailable("the client hung up, so its write was given up");
+                        throw Unavailable.hungUp();
                     }
                     sent[0] = true;
                     return live.write(row).thenApply(written -> row.version());

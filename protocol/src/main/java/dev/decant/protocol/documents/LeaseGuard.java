@@ -1,5 +1,8 @@
 package dev.decant.protocol.documents;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableRef;
@@ -13,6 +16,7 @@ import dev.decant.protocol.support.Async;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs storage calls by a table's view, again and again until the lease and the view still stand <em>after</em> the
@@ -44,6 +48,16 @@ final class LeaseGuard {
         return request.answer;
     }
 
+    /** The view that a request would use now. */
+    CompletableFuture<TableViews.Held> hold(TableRef table) {
+        Request<TableView> request = new Request<>(table, true, CompletableFuture::completedFuture);
+        request.attempt();
+        return request.answer.thenApply(view -> new TableViews.Held(
+                view,
+                () -> completedFuture(
+                        lease.holds() && !requireNonNull(request.used).isStale())));
+    }
+
     private final class Request<T> {
         final CompletableFuture<T> answer = new CompletableFuture<>();
         final TableRef table;
@@ -51,6 +65,7 @@ final class LeaseGuard {
         final Function<TableView, CompletableFuture<T>> calls;
         int attempts;
         boolean foundNoTable;
+        ViewCache.@Nullable Entry used;
 
         Request(TableRef table, boolean checked, Function<TableView, CompletableFuture<T>> calls) {
             this.table = table;
@@ -71,6 +86,7 @@ final class LeaseGuard {
 
         void use(ViewCache.Entry entry, TableView view) {
             if (!view.live().isEmpty() && table.allows(view.incarnation())) {
+                used = entry;
                 Async.call(() -> calls.apply(view)).whenComplete((result, failure) -> check(entry, result, failure));
             } else if (!foundNoTable) {
                 // The load that this request joined may have begun before the request did. The next one has not.

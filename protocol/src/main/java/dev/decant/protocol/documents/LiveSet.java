@@ -91,7 +91,12 @@ public final class LiveSet {
                                 .thenApply(Optional::of));
     }
 
-    CompletableFuture<?> write(Row row) {
+    /** See {@link dev.decant.protocol.port.RowStore#requireMerging}. */
+    public CompletableFuture<?> requireMerging() {
+        return Async.map(storages, ports.rows()::requireMerging);
+    }
+
+    public CompletableFuture<?> write(Row row) {
         if (storages.size() == 1 || !Safeguard.WRITE_BOTH.holds()) {
             return ports.rows().write(storages.get(0), List.of(row));
         }

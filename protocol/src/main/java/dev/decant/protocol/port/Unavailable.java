@@ -14,4 +14,8 @@ public final class Unavailable extends RuntimeException {
     public Unavailable(String message, @Nullable Throwable cause) {
         super(message, cause, false, false);
     }
+
+    public static Unavailable hungUp() {
+        return new Unavailable("the client hung up, so its write was given up");
+    }
 }

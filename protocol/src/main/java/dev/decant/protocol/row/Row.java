@@ -278,6 +278,11 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return ByteBuffer.wrap(amendments.render(textOf(amendments.base())));
     }
 
+    /** The same, as an array of its own. */
+    public byte[] text() {
+        return is(AMENDED) ? document().array() : textOf(cell);
+    }
+
     private static int bodyAt(byte[] cell) {
         return HEADER_BYTES + (cell[KIND_AT] == SALTED_DOCUMENT ? Long.BYTES : 0);
     }

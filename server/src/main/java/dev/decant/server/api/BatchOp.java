@@ -3,8 +3,9 @@ package dev.decant.server.api;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.rounds.Change;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
-import dev.decant.protocol.row.Version;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
@@ -21,7 +22,14 @@ import org.jspecify.annotations.Nullable;
 /** One entry of a batch. An invalid one has only a problem. */
 @NullUnmarked // which parts it has depends on its kind, as Fields.check says
 record BatchOp(
-        Kind kind, TableRef table, Key key, RawJson document, Version version, String reservation, Problem problem) {
+        Kind kind,
+        TableRef table,
+        Key key,
+        WriteRequest write,
+        RestoreRequest restore,
+        String reservation,
+        DocumentVersion atLeast,
+        Problem problem) {
     static final int MOST = 1000;
     static final String TOO_MANY = "batch-too-large";
 
@@ -34,13 +42,25 @@ record BatchOp(
 
     private static final int LONGEST_NAME_BYTES = 6 * InputValidation.KEY_BYTES + 2;
 
-    private static final List<String> FIELDS =
-            List.of("op", "table", "tableId", "key", "doc", "version", "reservation");
+    private static final List<String> FIELDS = List.of(
+            "op",
+            "table",
+            "tableId",
+            "key",
+            "doc",
+            "version",
+            "reservation",
+            "ifMatch",
+            "ifNoneMatch",
+            "ttl",
+            "atLeast",
+            "cell");
 
     enum Kind {
         GET,
         PUT,
         DELETE,
+        PATCH,
         RESTORE,
         RESERVE
     }
@@ -86,14 +106,14 @@ record BatchOp(
             try {
                 ops.add(fields.check(call, reserved));
             } catch (Problem problem) {
-                ops.add(new BatchOp(null, null, null, null, null, null, problem));
+                ops.add(new BatchOp(null, null, null, null, null, null, null, problem));
             }
         }
         return ops;
     }
 
     int bytes() {
-        return document == null ? 0 : document.length();
+        return write != null ? write.text().length : restore != null ? restore.document().length : 0;
     }
 
     private static final class Fields {
@@ -104,6 +124,11 @@ record BatchOp(
         private @Nullable String tableId;
         private @Nullable String version;
         private @Nullable String reservation;
+        private @Nullable String ifMatch;
+        private @Nullable String ifNoneMatch;
+        private @Nullable String ttl;
+        private @Nullable String atLeast;
+        private @Nullable RawJson cell;
         private final Set<String> seen = new HashSet<>();
         private boolean hasOtherField;
 
@@ -126,6 +151,11 @@ record BatchOp(
                     case "key" -> key = text(body, json);
                     case "version" -> version = text(body, json);
                     case "reservation" -> reservation = text(body, json);
+                    case "ifMatch" -> ifMatch = text(body, json);
+                    case "ifNoneMatch" -> ifNoneMatch = text(body, json);
+                    case "ttl" -> ttl = text(body, json);
+                    case "atLeast" -> atLeast = text(body, json);
+                    case "cell" -> cell = RawJson.skip(body, json);
                     case "tableId" -> tableId = text(body, json);
                     default -> doc = json.hasToken(JsonToken.VALUE_NULL) ? null : RawJson.skip(body, json);
                 }
@@ -144,31 +174,51 @@ record BatchOp(
                         case "get" -> Kind.GET;
                         case "put" -> Kind.PUT;
                         case "delete" -> Kind.DELETE;
+                        case "patch" -> Kind.PATCH;
                         case "restore" -> Kind.RESTORE;
                         case "reserve" -> Kind.RESERVE;
                         default ->
-                            throw Problem.invalid("invalid-op", "\"op\" must be get, put, delete, reserve or restore");
+                            throw Problem.invalid(
+                                    "invalid-op", "\"op\" must be get, put, patch, delete, reserve or restore");
                     };
             boolean restores = kind == Kind.RESTORE;
-            if (hasOtherField || (doc != null && kind != Kind.PUT && !restores) || (version != null) != restores) {
+            boolean hasText = kind == Kind.PUT || kind == Kind.PATCH;
+            boolean writes = hasText || kind == Kind.DELETE;
+            if ((!writes && (ifMatch != null || ifNoneMatch != null || ttl != null))
+                    || (cell != null && !restores)
+                    || (atLeast != null && kind != Kind.GET)) {
                 throw Problem.invalid(
                         "invalid-op",
-                        "give op, table, key and perhaps tableId, each once; doc too for a put; doc and version for a restore");
+                        "only a put, patch or delete takes a condition or a ttl, only a get atLeast, and only a restore a cell");
             }
-            if ((reservation != null) != (reserved && (kind == Kind.PUT || kind == Kind.DELETE))) {
+            if (hasOtherField || (doc != null && !hasText && !restores) || (version != null) != restores) {
                 throw Problem.invalid(
-                        "invalid-op", "with reserved=true give each put and delete a reservation; otherwise give none");
+                        "invalid-op",
+                        "give op, table, key and perhaps tableId, each once; doc too for a put or patch; doc and version for a restore");
+            }
+            if ((reservation != null) != (reserved && writes)) {
+                throw Problem.invalid(
+                        "invalid-op",
+                        "with reserved=true give each put, patch and delete a reservation; otherwise give none");
             }
             call.require(restores ? Role.OPERATOR : kind == Kind.GET ? Role.READER : Role.WRITER);
+            TableRef named = InputValidation.table(call.table(table), Optional.ofNullable(tableId));
+            Key checked = InputValidation.key(key);
             return new BatchOp(
                     kind,
-                    InputValidation.table(call.table(table), Optional.ofNullable(tableId)),
-                    InputValidation.key(key),
-                    restores
-                            ? InputValidation.documentIn(doc)
-                            : kind == Kind.PUT ? InputValidation.document(doc) : null,
-                    restores ? InputValidation.version(version) : null,
+                    named,
+                    checked,
+                    writes
+                            ? WriteRequest.of(
+                                    Change.Kind.valueOf(kind.name()),
+                                    hasText ? InputValidation.document(doc).bytes() : new byte[0],
+                                    ifMatch,
+                                    ifNoneMatch,
+                                    ttl)
+                            : null,
+                    restores ? RestoreRequest.of(checked, version, doc, cell) : null,
                     reservation,
+                    atLeast == null ? null : InputValidation.version(atLeast),
                     null);
         }
     }

@@ -4,10 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.Version;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
@@ -22,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a batch in rounds. A round's ops are on different keys and start together, so that they share calls and
@@ -53,11 +51,15 @@ final class BatchOpExecutor {
     private final DocumentWrites writes;
     private final ApiCall call;
     private final List<BatchOp> ops;
-    private final long deadline;
+    private final long began;
     private final DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"results\":[");
     private final CompletableFuture<Reply> reply = new CompletableFuture<>();
     private final List<CompletableFuture<Result>> results = new ArrayList<>();
     private final Map<Name, AtomicLong> latestMicros = new HashMap<>();
+
+    /** The keys of the writes that have failed, and may yet take effect. */
+    private final Set<Name> unsettled = new HashSet<>();
+
     private int written;
     private int gets = FIRST_GETS;
     private long bytesRead;
@@ -68,7 +70,7 @@ final class BatchOpExecutor {
         this.writes = writes;
         this.call = call;
         this.ops = ops;
-        this.deadline = loop.nanos() + LONGEST.toNanos();
+        this.began = loop.nanos();
     }
 
     CompletableFuture<Reply> run() {
@@ -134,22 +136,14 @@ final class BatchOpExecutor {
     }
 
     private CompletableFuture<Result> start(BatchOp op, boolean itsTurn) {
-        if (op.problem() != null || loop.nanos() - deadline > 0) {
+        if (op.problem() != null || loop.nanos() - began > LONGEST.toNanos()) {
             return completedFuture(failed(op.problem() != null ? op.problem() : TOO_LATE));
         }
         return call.confirmToken()
                 .thenCompose(valid -> switch (op.kind()) {
-                    case GET -> documents.get(op.table(), op.key()).thenApply(row -> read(row, itsTurn));
-                    case PUT -> write(op, op.document().bytes());
-                    case RESTORE ->
-                        documents
-                                .restore(
-                                        op.table(),
-                                        op.key(),
-                                        op.version(),
-                                        op.document().bytes())
-                                .thenApply(BatchOpExecutor::stored);
-                    case DELETE -> write(op, null);
+                    case GET -> get(op).thenApply(row -> read(row, itsTurn));
+                    case PUT, PATCH, DELETE -> write(op);
+                    case RESTORE -> noting(op, op.restore().store(writes, op.table(), op.key()));
                     case RESERVE -> reserve(op);
                 })
                 // A get may have waited in vain behind the others of a round that turned out far too large.
@@ -158,8 +152,30 @@ final class BatchOpExecutor {
                         : failed(call.problemOf(failure)));
     }
 
-    private CompletableFuture<Result> write(BatchOp op, byte @Nullable [] document) {
-        return writes.write(op.table(), op.key(), document, op.reservation(), call.caller(), latestMicrosOf(op))
+    /** All of a batch's gets together wait no longer than one would. */
+    private CompletableFuture<Optional<Row>> get(BatchOp op) {
+        if (op.atLeast() == null) {
+            return documents.get(op.table(), op.key());
+        }
+        Duration left = Duration.ofNanos(Math.max(0, InputValidation.USUAL_WAIT.toNanos() - (loop.nanos() - began)));
+        return documents.getAtLeast(op.table(), op.key(), op.atLeast(), left, call.caller()::isConnected);
+    }
+
+    private CompletableFuture<Result> write(BatchOp op) {
+        if (!op.write().isPlain() && unsettled.contains(new Name(op.table().name(), op.key()))) {
+            throw new Unavailable("an earlier write of this key in the batch, which might land after this one");
+        }
+        return noting(
+                op,
+                writes.write(op.table(), op.key(), op.write(), op.reservation(), call.caller(), latestMicrosOf(op)));
+    }
+
+    private CompletableFuture<Result> noting(BatchOp op, CompletableFuture<String> write) {
+        return write.whenComplete((version, failure) -> {
+                    if (failure != null && Problem.of(failure).status() >= 500) {
+                        unsettled.add(new Name(op.table().name(), op.key()));
+                    }
+                })
                 .thenApply(BatchOpExecutor::stored);
     }
 
@@ -196,8 +212,8 @@ final class BatchOpExecutor {
         return bytesRead > 2 * ROUND_BYTES;
     }
 
-    private static Result stored(Version version) {
-        return new Result(200, json -> json.addVersion(DocumentVersion.of(version)));
+    private static Result stored(String version) {
+        return new Result(200, json -> json.addVersion(version));
     }
 
     private static Result failed(Problem problem) {

@@ -3,11 +3,13 @@ package dev.decant.server.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.rounds.SavedCell;
+import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.row.Row;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** JSON around stored documents, which were checked when they came in and go out as they are. */
@@ -25,21 +27,23 @@ final class DocumentJsonWriter {
         return this;
     }
 
-    DocumentJsonWriter addVersion(DocumentVersion version) {
-        return add("\"version\":\"").add(version.toString()).add("\"");
+    DocumentJsonWriter addVersion(String version) {
+        return add("\"version\":\"").add(version).add("\"");
     }
 
     DocumentJsonWriter addVersionAndDocument(Row row) {
-        addVersion(row.shownVersion()).add(",\"doc\":");
+        addVersion(row.shownVersion().toString()).add(",\"doc\":");
         bytes.writeBytes(row.document());
         return this;
     }
 
     /** The document as one string, in which even the spaces around it survive any JSON parser. */
-    DocumentJsonWriter addVersionAndText(Row row) {
-        return addVersion(row.shownVersion())
+    DocumentJsonWriter addVersionAndText(Row row, Optional<SiteCounts.Now> now) {
+        addVersion(row.shownVersion().toString())
                 .add(",\"doc\":")
                 .addText(UTF_8.decode(row.document()).toString());
+        SavedCell.of(row, now).ifPresent(cell -> add(",\"cell\":").addText(cell.toText()));
+        return this;
     }
 
     int size() {

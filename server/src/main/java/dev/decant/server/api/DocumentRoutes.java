@@ -1,15 +1,16 @@
 package dev.decant.server.api;
 
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
-import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.Version;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
+import dev.decant.server.http.Route;
 import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
@@ -19,12 +20,13 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Gets, puts and deletes of one document. */
+/** Gets, puts, patches and deletes of one document. */
 public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyParser parser) implements RouteGroup {
-    static final Problem NOT_FOUND = new Problem(404, "document-not-found", "the table has no document with this key");
+    static final Problem NOT_FOUND = Problem.of(RequestRefused.noDocument());
 
     private static final String PATH = "/v1/tables/{table}/docs/{key+}";
     private static final String AT_LEAST = "atLeast";
@@ -36,18 +38,23 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
                 .withQuery(InputValidation.TABLE_ID, AT_LEAST, "wait")
                 .waitingWith(AT_LEAST)
                 .in(Lane.DOCUMENT);
-        routes.put(PATH, Role.WRITER, this::put)
-                .withQuery(InputValidation.TABLE_ID, ProposedWrites.PROPOSAL, RESERVATION)
-                .actingOnEveryRepeat()
-                .in(Lane.DOCUMENT)
+        writing(routes.put(PATH, Role.WRITER, call -> writeBody(call, Change.Kind.PUT)))
+                .withQuery(InputValidation.TABLE_ID, RESERVATION, ProposedWrites.PROPOSAL, WriteRequest.TTL)
                 .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
-        routes.delete(PATH, Role.WRITER, this::delete)
-                .withQuery(InputValidation.TABLE_ID, ProposedWrites.PROPOSAL, RESERVATION)
-                .actingOnEveryRepeat()
-                .in(Lane.DOCUMENT);
+        writing(routes.patch(PATH, Role.WRITER, call -> writeBody(call, Change.Kind.PATCH)))
+                .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
+        writing(routes.delete(PATH, Role.WRITER, this::delete))
+                .withQuery(InputValidation.TABLE_ID, RESERVATION, ProposedWrites.PROPOSAL);
         routes.post("/v1/tables/{table}/reservations/{key+}", Role.WRITER, this::reserve)
                 .withQuery(InputValidation.TABLE_ID, ProposedWrites.PROPOSAL)
                 .withoutBody()
+                .actingOnEveryRepeat()
+                .in(Lane.DOCUMENT);
+    }
+
+    private static Route writing(Route route) {
+        return route.withQuery(InputValidation.TABLE_ID, RESERVATION)
+                .takingConditions()
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT);
     }
@@ -64,7 +71,7 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
                     .getAtLeast(
                             table,
                             key,
-                            InputValidation.atLeast(atLeast.get()),
+                            InputValidation.version(atLeast.get()),
                             InputValidation.waitOf(call, InputValidation.USUAL_WAIT),
                             call.caller()::isConnected)
                     .thenCompose(row -> call.confirmToken().thenApply(stillValid -> row));
@@ -90,18 +97,32 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
                 .anyMatch(it -> it.equals("*") || it.equals(tag) || it.equals("W/" + tag));
     }
 
-    private CompletableFuture<Reply> put(ApiCall call) {
+    private CompletableFuture<Reply> writeBody(ApiCall call, Change.Kind kind) {
         Key key = InputValidation.key(call.path("key"));
-        return parser.parse(call.body(), DocumentRoutes::check).thenCompose(checked -> write(call, key, call.body()));
+        Function<byte[], WriteRequest> request = requestOf(call, kind);
+        return parser.parse(call.body(), body -> {
+                    check(body);
+                    return request.apply(body);
+                })
+                .thenCompose(checked -> write(call, key, checked));
+    }
+
+    private static Function<byte[], WriteRequest> requestOf(ApiCall call, Change.Kind kind) {
+        String ifMatch = call.header("If-Match").map(WriteRequest::unquoted).orElse(null);
+        String ifNoneMatch = call.header("If-None-Match").orElse(null);
+        String ttl = call.query(WriteRequest.TTL).orElse(null);
+        return text -> WriteRequest.of(kind, text, ifMatch, ifNoneMatch, ttl);
     }
 
     static RawJson check(byte[] body) {
-        return InputValidation.document(InputValidation.orInvalid(
-                "invalid-document", () -> RawJson.parse(body, json -> RawJson.skip(body, json))));
+        return InputValidation.document(body, InputValidation.DOCUMENT_BYTES);
     }
 
     private CompletableFuture<Reply> delete(ApiCall call) {
-        return write(call, InputValidation.key(call.path("key")), null);
+        return write(
+                call,
+                InputValidation.key(call.path("key")),
+                requestOf(call, Change.Kind.DELETE).apply(new byte[0]));
     }
 
     private CompletableFuture<Reply> reserve(ApiCall call) {
@@ -124,28 +145,30 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
         return Reply.json(200, Map.of(RESERVATION, reservation));
     }
 
-    private CompletableFuture<Reply> write(ApiCall call, Key key, byte @Nullable [] document) {
+    private CompletableFuture<Reply> write(ApiCall call, Key key, WriteRequest request) {
         String reservation = call.query(RESERVATION).orElse(null);
         Optional<String> proposal = call.query(ProposedWrites.PROPOSAL);
         if (proposal.isPresent()) {
-            if (reservation != null) {
+            if (reservation != null || request.hasTerms()) {
                 throw ProposedWrites.invalid();
             }
             return new ProposedWrites(writes)
-                    .write(InputValidation.table(call), key, document, proposal.get(), call.caller())
-                    .thenApply(it -> written(it.version())
+                    .write(
+                            InputValidation.table(call),
+                            key,
+                            request.kind() == Change.Kind.DELETE ? null : request.text(),
+                            proposal.get(),
+                            call.caller())
+                    .thenApply(it -> written(it.version().toString())
                             .with(ProposedWrites.CLOCK_HEADER, it.clock())
                             .with(ProposedWrites.REPLACED_HEADER, Long.toString(it.replacedMicros())));
         }
-        return writes.write(InputValidation.table(call), key, document, reservation, call.caller())
+        return writes.write(InputValidation.table(call), key, request, reservation, call.caller(), new AtomicLong())
                 .thenApply(DocumentRoutes::written);
     }
 
-    private static Reply written(Version version) {
-        return Reply.ok(new DocumentJsonWriter()
-                .add("{")
-                .addVersion(DocumentVersion.of(version))
-                .add("}")
-                .take());
+    private static Reply written(String version) {
+        return Reply.ok(
+                new DocumentJsonWriter().add("{").addVersion(version).add("}").take());
     }
 }

@@ -6,6 +6,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.Documents.Reservation;
+import dev.decant.protocol.rounds.Change;
+import dev.decant.protocol.rounds.RequestId;
+import dev.decant.protocol.rounds.Rounds;
+import dev.decant.protocol.rounds.SiteCounts;
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Version;
 import dev.decant.server.access.ReservationSecrets;
@@ -26,12 +31,12 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts and deletes, with or without a reservation: a version that a server chose earlier, and that the client sends
+ * Puts, deletes and patches, with or without a reservation: a version that a server chose earlier, and that the client sends
  * with every try. It is signed, so no writer can choose a version, and no clock has a say in whether it is taken.
  *
- * <p>A reservation's text is {@code format (1) | incarnation (4) | timestamp (8) | tag (8) | signature (15)} in Base64.
+ * <p>A reservation's text is {@code format (1) | incarnation (4) | timestamp (8) | epoch (3) | random (5) | signature (15)} in Base64.
  */
-public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
+public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts counts, ReservationSecrets secrets) {
     static final int CHARACTERS = 48;
 
     private static final byte FORMAT = 1;
@@ -41,6 +46,7 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
 
     private static final int FIELD_BYTES = 21;
     private static final int SIGNATURE_BYTES = 15;
+    private static final int RANDOM_BITS = 40;
     private static final Pattern FORM = Pattern.compile("[A-Za-z0-9_-]{" + CHARACTERS + "}");
     private static final String HMAC = "HmacSHA256";
 
@@ -48,10 +54,17 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
 
     /** Making one costs more than a signature. */
     private static final ThreadLocal<Keyed> LAST_KEYED = new ThreadLocal<>();
+    /** A reservation as it stands for one request: a plain write takes the version, and any other the id. */
+    private record Opened(Reservation reservation, RequestId id) {}
 
     /** What the client is given. */
     public CompletableFuture<String> sign(Reservation reservation) {
-        return secrets.known().thenApply(known -> sign(reservation, FORMAT, known.get(0)));
+        return secrets.known().thenCombine(counts.epoch(), (known, epoch) -> {
+            Version chosen = reservation.version();
+            Version dated =
+                    new Version(chosen.micros(), (epoch << RANDOM_BITS) | (chosen.tag() >>> (Long.SIZE - RANDOM_BITS)));
+            return sign(new Reservation(reservation.table(), reservation.key(), dated), FORMAT, known.get(0));
+        });
     }
 
     static String sign(Reservation reservation, byte format, byte[] secret) {
@@ -73,7 +86,7 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
      */
     public CompletableFuture<Version> write(
             TableRef table, Key key, byte @Nullable [] document, @Nullable String reservation, Caller caller) {
-        return write(table, key, document, reservation, caller, new AtomicLong());
+        return writePlainly(table, key, WriteRequest.plain(document), reservation, caller, new AtomicLong());
     }
 
     /**
@@ -81,26 +94,64 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
      *
      * @param latestMicros the greatest timestamp that they were given, which this one raises
      */
-    public CompletableFuture<Version> write(
+    public CompletableFuture<String> write(
             TableRef table,
             Key key,
-            byte @Nullable [] document,
+            WriteRequest request,
+            @Nullable String reservation,
+            Caller caller,
+            AtomicLong latestMicros) {
+        if (request.isPlain()) {
+            return writePlainly(table, key, request, reservation, caller, latestMicros)
+                    .thenApply(Version::toString);
+        }
+        return reservation == null
+                ? writeByRound(table, key, request, Optional.empty(), caller)
+                : open(reservation, table, key, request)
+                        .thenCompose(it -> counts.requireBegun(it.id.epoch())
+                                .thenCompose(begun -> writeByRound(
+                                        it.reservation.table(), key, request, Optional.of(it.id), caller)));
+    }
+
+    private CompletableFuture<String> writeByRound(
+            TableRef table, Key key, WriteRequest request, Optional<RequestId> id, Caller caller) {
+        return request.ttl()
+                .map(counts::after)
+                .orElseGet(() -> completedFuture(Amendments.Deadline.NONE))
+                .thenCombine(
+                        caller.hearOut(),
+                        (deadline, heard) -> new Change(request.kind(), request.condition(), request.text(), deadline))
+                .thenCompose(change -> rounds.write(table, key, change, id, caller::isConnected));
+    }
+
+    private CompletableFuture<Version> writePlainly(
+            TableRef table,
+            Key key,
+            WriteRequest request,
             @Nullable String reservation,
             Caller caller,
             AtomicLong latestMicros) {
         return (reservation == null
                         ? documents.reserve(table, key, latestMicros.get())
-                        : open(reservation, table, key, document))
+                        : open(reservation, table, key, request).thenApply(Opened::reservation))
                 .thenCompose(it -> {
                     latestMicros.accumulateAndGet(it.version().micros(), Math::max);
                     return caller.hearOut().thenApply(heard -> it);
                 })
-                .thenCompose(it -> document == null
-                        ? documents.delete(it, caller::isConnected)
-                        : documents.put(it, document, caller::isConnected));
+                .thenCompose(it -> store(it, request, caller));
     }
 
-    private CompletableFuture<Reservation> open(String text, TableRef table, Key key, byte @Nullable [] document) {
+    private CompletableFuture<Version> store(Reservation reservation, WriteRequest request, Caller caller) {
+        if (request.ttl().isPresent()) {
+            return counts.after(request.ttl().get())
+                    .thenCompose(deadline -> documents.put(reservation, request.text(), deadline, caller::isConnected));
+        }
+        return request.kind() == Change.Kind.DELETE
+                ? documents.delete(reservation, caller::isConnected)
+                : documents.put(reservation, request.text(), caller::isConnected);
+    }
+
+    private CompletableFuture<Opened> open(String text, TableRef table, Key key, WriteRequest request) {
         if (!FORM.matcher(text).matches()) {
             throw notReserved();
         }
@@ -112,7 +163,7 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
                     byte[] secret = signer(known, bytes, table, key).orElseThrow(DocumentWrites::notReserved);
                     ByteBuffer fields = ByteBuffer.wrap(bytes);
                     byte format = fields.get();
-                    if (format != FORMAT && format != PROPOSED) {
+                    if (format != FORMAT && (format != PROPOSED || request.hasTerms())) {
                         throw notReserved();
                     }
                     int incarnation = fields.getInt();
@@ -120,15 +171,16 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
                         throw table.notFound();
                     }
                     // The tag covers the document, so that a reservation that is used for two gives two versions.
-                    byte[] content = document == null ? new byte[0] : document;
                     long micros = fields.getLong();
-                    Version version = format == PROPOSED
-                            ? ProposedWrites.version(secret, micros, fields.getLong(), Key.sha256(content))
-                            : Version.ofWrite(
-                                    micros,
-                                    ByteBuffer.wrap(hmac(secret, bytes, content))
-                                            .getLong());
-                    return new Reservation(TableRef.of(table.name(), incarnation), key, version);
+                    long own = fields.getLong();
+                    long tag = format == PROPOSED
+                            ? ProposedWrites.version(secret, micros, own, Key.sha256(request.text()))
+                                    .tag()
+                            : ByteBuffer.wrap(hmac(secret, bytes, request.terms(), request.text()))
+                                    .getLong();
+                    return new Opened(
+                            new Reservation(TableRef.of(table.name(), incarnation), key, Version.ofWrite(micros, tag)),
+                            new RequestId(own >>> RANDOM_BITS, micros, own, tag));
                 });
     }
 
@@ -145,7 +197,7 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
         return Arrays.copyOf(hmac(secret, name, Arrays.copyOf(text, FIELD_BYTES)), SIGNATURE_BYTES);
     }
 
-    static byte[] hmac(byte[] secret, byte[] first, byte[] second) {
+    static byte[] hmac(byte[] secret, byte[]... parts) {
         try {
             Keyed last = LAST_KEYED.get();
             if (last == null || !MessageDigest.isEqual(last.secret, secret)) {
@@ -153,8 +205,10 @@ public record DocumentWrites(Documents documents, ReservationSecrets secrets) {
                 last.mac.init(new SecretKeySpec(secret, HMAC));
                 LAST_KEYED.set(last);
             }
-            last.mac.update(first);
-            return last.mac.doFinal(second);
+            for (byte[] part : parts) {
+                last.mac.update(part);
+            }
+            return last.mac.doFinal();
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
         }

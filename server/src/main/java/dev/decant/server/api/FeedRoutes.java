@@ -116,7 +116,7 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements Rou
                     .add(change.table().id());
             json.add("\",\"key\":").addText(row.key().text()).add(",");
             (row.isDeletion()
-                            ? json.addVersion(row.shownVersion()).add(",\"deleted\":true")
+                            ? json.addVersion(row.shownVersion().toString()).add(",\"deleted\":true")
                             : json.addVersionAndDocument(row))
                     .add("}");
             comma = ",";

@@ -4,23 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.mover.config.Durations;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
-import dev.decant.protocol.row.Version;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.json.RawJson;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for what clients send, which single calls and batches share. */
 final class InputValidation {
     static final int KEY_BYTES = 1024;
-    static final int DOCUMENT_BYTES = 1 << 20;
+    static final int DOCUMENT_BYTES = Change.DOCUMENT_BYTES;
     static final String DOCUMENT_TOO_LARGE = "document-too-large";
     static final String TABLE_ID = "tableId";
     static final Duration USUAL_RETAIN = Duration.ofHours(24);
@@ -31,9 +29,6 @@ final class InputValidation {
     private static final int SEPARATOR_BYTES = 16;
     private static final int LARGEST_PAGE = 1000;
     private static final int USUAL_PAGE = 100;
-
-    /** With a timestamp that is positive, and at most {@link Version#GREATEST_MICROS}. */
-    private static final Pattern VERSION = Pattern.compile("(?!0{16})[0-3][0-9a-f]{31}");
 
     private InputValidation() {}
 
@@ -60,11 +55,23 @@ final class InputValidation {
         return text == null ? "" : text;
     }
 
+    static RawJson json(byte[] text) {
+        return orInvalid("invalid-document", () -> RawJson.parse(text, json -> RawJson.skip(text, json)));
+    }
+
+    static RawJson document(byte[] text, int mostBytes) {
+        return document(json(text), mostBytes);
+    }
+
     static RawJson document(@Nullable RawJson value) {
+        return document(value, DOCUMENT_BYTES);
+    }
+
+    private static RawJson document(@Nullable RawJson value, int mostBytes) {
         if (value == null || !value.isObject()) {
             throw Problem.invalid("invalid-document", "a document must be one JSON object");
         }
-        if (value.length() > DOCUMENT_BYTES) {
+        if (value.length() > mostBytes) {
             throw tooLarge();
         }
         if (!value.isUtf8()) {
@@ -75,8 +82,12 @@ final class InputValidation {
 
     /** A document's text, given as one JSON string so that every byte of it survives. */
     static RawJson documentIn(@Nullable RawJson string) {
+        return documentIn(string, DOCUMENT_BYTES);
+    }
+
+    static RawJson documentIn(@Nullable RawJson string, int mostBytes) {
         // Each byte of a document takes at most one escape of six.
-        if (string != null && string.length() > 6L * DOCUMENT_BYTES + 2) {
+        if (string != null && string.length() > 6L * mostBytes + 2) {
             throw tooLarge();
         }
         byte[] text = Optional.ofNullable(string)
@@ -84,18 +95,16 @@ final class InputValidation {
                 .filter(InputValidation::isWellFormed)
                 .orElseThrow(() -> Problem.invalid("invalid-document", "give the document's text as a string"))
                 .getBytes(UTF_8);
-        if (text.length > DOCUMENT_BYTES) {
+        if (text.length > mostBytes) {
             throw tooLarge();
         }
-        DocumentRoutes.check(text);
+        document(text, mostBytes);
         return new RawJson(text, 0, text.length);
     }
 
-    static Version version(@Nullable String text) {
-        if (!VERSION.matcher(text).matches()) {
-            throw Problem.invalid("invalid-version", "give a version just as a scan showed it");
-        }
-        return new Version(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+    static DocumentVersion version(String text) {
+        return DocumentVersion.parse(text)
+                .orElseThrow(() -> Problem.invalid("invalid-version", "give a version just as a server showed it"));
     }
 
     static boolean flag(ApiCall call, String name) {
@@ -133,12 +142,6 @@ final class InputValidation {
 
     static int limit(ApiCall call) {
         return call.query("limit", 1, LARGEST_PAGE, USUAL_PAGE);
-    }
-
-    static DocumentVersion atLeast(String text) {
-        return DocumentVersion.parse(text)
-                .orElseThrow(() ->
-                        Problem.invalid("invalid-version", "give atLeast a version just as a write or a read gave it"));
     }
 
     static Duration waitOf(ApiCall call, Duration otherwise) {

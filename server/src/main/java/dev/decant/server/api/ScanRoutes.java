@@ -1,8 +1,12 @@
 package dev.decant.server.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.PrefixQuery;
+import dev.decant.protocol.rounds.SiteCounts;
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -24,8 +28,10 @@ public final class ScanRoutes implements RouteGroup {
     private static final Pattern INCARNATION = Pattern.compile("[0-9]{1,9}");
 
     private final Documents documents;
+    private final SiteCounts counts;
 
-    public ScanRoutes(Documents documents) {
+    public ScanRoutes(Documents documents, SiteCounts counts) {
+        this.counts = counts;
         this.documents = documents;
     }
 
@@ -66,7 +72,7 @@ public final class ScanRoutes implements RouteGroup {
             throw Problem.invalid("invalid-cursor", "pass a cursor with the segment and segments that it came from");
         }
         return read(call, start, limit)
-                .thenApply(scanned ->
+                .thenCompose(scanned ->
                         render(scanned, exact, cursors, new Position(scanned.table(), scanned.rest()).toString()));
     }
 
@@ -92,7 +98,7 @@ public final class ScanRoutes implements RouteGroup {
                         place.map(Place::table).orElse(asked),
                         place.map(it -> all.from(it.cut())).orElse(first),
                         limit)
-                .thenApply(scanned -> render(
+                .thenCompose(scanned -> render(
                         scanned,
                         exact,
                         cursors,
@@ -132,12 +138,21 @@ public final class ScanRoutes implements RouteGroup {
         return HashRange.slice(call.query("segment", 0, segments - 1, 0), segments);
     }
 
-    private static Reply render(Documents.Scanned scanned, boolean exact, Cursors cursors, String next) {
+    private CompletableFuture<Reply> render(Documents.Scanned scanned, boolean exact, Cursors cursors, String next) {
+        return exact
+                        && scanned.page().rows().stream()
+                                .anyMatch(it -> !it.deadline().equals(Amendments.Deadline.NONE))
+                ? counts.now().thenApply(now -> render(scanned, true, cursors, next, Optional.of(now)))
+                : completedFuture(render(scanned, exact, cursors, next, Optional.empty()));
+    }
+
+    private static Reply render(
+            Documents.Scanned scanned, boolean exact, Cursors cursors, String next, Optional<SiteCounts.Now> now) {
         DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"docs\":[");
         String comma = "";
         for (Row row : scanned.page().rows()) {
             answer.add(comma).add("{\"key\":").addText(row.key().text()).add(",");
-            (exact ? answer.addVersionAndText(row) : answer.addVersionAndDocument(row)).add("}");
+            (exact ? answer.addVersionAndText(row, now) : answer.addVersionAndDocument(row)).add("}");
             comma = ",";
         }
         String cursor = scanned.rest().isEmpty() ? null : cursors.seal(next);

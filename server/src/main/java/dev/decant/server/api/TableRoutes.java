@@ -145,6 +145,7 @@ public record TableRoutes(TableCommands tables, Ports ports) implements RouteGro
                                 shape.versionFloor() == null
                                         ? 0
                                         : InputValidation.version(shape.versionFloor())
+                                                .root()
                                                 .micros()),
                         call.idempotencyKey(),
                         call.grant().actor())

@@ -61,8 +61,10 @@ public final class Problem extends RuntimeException {
         return switch (kind) {
             case INVALID -> 400;
             case NOT_FOUND -> 404;
-            case GONE -> 410;
             case CONFLICT -> 409;
+            case GONE -> 410;
+            case CONDITION_FAILED -> 412;
+            case TOO_LARGE -> 413;
         };
     }
 

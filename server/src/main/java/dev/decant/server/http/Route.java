@@ -44,6 +44,7 @@ public final class Route {
     private String waitsWith = "";
     private List<String> queryParameters = List.of();
     private boolean takesBody;
+    private boolean takesConditions;
     private boolean actsOnEveryRepeat;
 
     Route(HttpMethod method, String pattern, @Nullable Role role, Handler handler) {
@@ -53,7 +54,8 @@ public final class Route {
         this.takesRest = pattern.endsWith("+}");
         this.role = role;
         this.handler = handler;
-        this.takesBody = method.equals(HttpMethod.PUT) || method.equals(HttpMethod.POST);
+        this.takesBody =
+                method.equals(HttpMethod.PUT) || method.equals(HttpMethod.POST) || method.equals(HttpMethod.PATCH);
     }
 
     public Route withBodyUpTo(int bytes, String codeIfLarger) {
@@ -85,6 +87,16 @@ public final class Route {
     public Route actingOnEveryRepeat() {
         actsOnEveryRepeat = true;
         return this;
+    }
+
+    /** For a handler that reads If-Match and If-None-Match. */
+    public Route takingConditions() {
+        takesConditions = true;
+        return this;
+    }
+
+    boolean takesConditions() {
+        return takesConditions;
     }
 
     /** Lets tokens with a prefix in: the handler keeps them to their tables. */

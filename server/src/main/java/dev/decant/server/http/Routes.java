@@ -55,6 +55,10 @@ public final class Routes {
         return add(HttpMethod.POST, pattern, Objects.requireNonNull(role), handler);
     }
 
+    public Route patch(String pattern, Role role, Route.Handler handler) {
+        return add(HttpMethod.PATCH, pattern, Objects.requireNonNull(role), handler);
+    }
+
     public Route delete(String pattern, Role role, Route.Handler handler) {
         return add(HttpMethod.DELETE, pattern, Objects.requireNonNull(role), handler);
     }

@@ -37,6 +37,7 @@ final class UnsupportedInputCheck {
     /** Any other type is taken for JSON, since many clients send one that they were never asked to. */
     private static final Pattern NOT_A_WHOLE_BODY = Pattern.compile("(?i)[^;]*patch|\\s*multipart/");
 
+    private static final Pattern MERGE_PATCH = Pattern.compile("(?i)application/merge-patch\\+json\\s*+(;.*+)?");
     private static final Pattern CHARSET = Pattern.compile("(?i);\\s*+charset\\s*+=\\s*+\"?+([^\";\\s,]*+)");
 
     private static final String ASCII =
@@ -85,11 +86,15 @@ final class UnsupportedInputCheck {
     /** Never a 412, on which a client would read again and retry for ever. */
     private static void refuseHeaders(Route route, HttpHeaders headers) {
         for (String condition : route.method().equals(HttpMethod.GET) ? READ_CONDITIONS : WRITE_CONDITIONS) {
-            if (headers.contains(condition)) {
+            if (!headers.contains(condition)) {
+                continue;
+            }
+            if (!route.takesConditions() || !condition.endsWith("-Match")) {
                 throw Problem.invalid(
-                        "unsupported-condition",
-                        "remove " + condition + ": every site takes writes by itself, with no consensus,"
-                                + " so no server can promise that a condition still holds");
+                        "unsupported-condition", "remove " + condition + ": this call does not act on it");
+            }
+            if (headers.getAll(condition).size() > 1) {
+                throw Problem.invalid("unsupported-condition", "give " + condition + " only once");
             }
         }
         for (String name : UNSUPPORTED) {
@@ -117,9 +122,12 @@ final class UnsupportedInputCheck {
             }
         }
         for (String type : headers.getAll(HttpHeaderNames.CONTENT_TYPE)) {
-            if (NOT_A_WHOLE_BODY.matcher(type).lookingAt()) {
+            if (NOT_A_WHOLE_BODY.matcher(type).lookingAt()
+                    && !(route.method().equals(HttpMethod.PATCH)
+                            && MERGE_PATCH.matcher(type).matches())) {
                 throw Problem.invalid(
-                        "unsupported-header", "send the whole body as application/json: no call patches or merges");
+                        "unsupported-header",
+                        "send a whole body as application/json, or a PATCH as application/merge-patch+json");
             }
         }
         if (route.actsOnEveryRepeat() && headers.contains(ApiCall.IDEMPOTENCY_KEY)) {

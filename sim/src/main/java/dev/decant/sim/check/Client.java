@@ -39,6 +39,7 @@ public final class Client {
     private final World world;
     private final VersionOrder versionOrder;
     private final AgreementClaims agreementClaims;
+    private final RoundClient rounds;
     private boolean mayFail = true;
     private long answered;
 
@@ -47,6 +48,11 @@ public final class Client {
         world = invariantChecker.deployment().world();
         agreementClaims = new AgreementClaims(invariantChecker, world);
         versionOrder = new VersionOrder(invariantChecker, world);
+        rounds = new RoundClient(invariantChecker, world);
+    }
+
+    public RoundClient rounds() {
+        return rounds;
     }
 
     /** Neither a move nor a cut between sites is a reason for a request to fail. */
@@ -222,7 +228,9 @@ public final class Client {
         return Async.repeatWhile(
                         () -> !rest[0].isEmpty(),
                         () -> pages.apply(rest[0]).thenAccept(page -> {
-                            rows.addAll(page.rows());
+                            page.rows().stream()
+                                    .filter(it -> !RoundClient.owns(it.key()))
+                                    .forEach(rows::add);
                             rest[0] = rest[0].beyond(page.end());
                         }))
                 .thenApply(ended -> rows);

@@ -34,6 +34,8 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
             "call.ReplicaCalls",
             "call.LogCalls",
             "call.NodeCalls",
+            "call.BallotCalls",
+            "call.DeadlineCalls",
             "catalog.Lines",
             "replica.PeerCalls",
             "transfer.TransferCalls");

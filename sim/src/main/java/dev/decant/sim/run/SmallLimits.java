@@ -82,6 +82,16 @@ record SmallLimits(
     }
 
     @Override
+    public int rulingsInRecord() {
+        return logBacklog == 2 ? 1 : Limits.super.rulingsInRecord();
+    }
+
+    @Override
+    public Duration epochLength() {
+        return countStep();
+    }
+
+    @Override
     public int batchWindow() {
         return 2;
     }

@@ -41,6 +41,7 @@ final class Requests {
             "get",
             "delete",
             "scan",
+            "doc",
             "list",
             "feed",
             "changes",
@@ -68,11 +69,13 @@ final class Requests {
 
     private final StoryWorld stage;
     private final FeedConsumer feed;
+    private final RoundCommands rounds;
     private final Map<String, String> moveIds = new HashMap<>();
     private Version lastVersion = new Version(1, 0);
 
     Requests(StoryWorld stage) {
         this.stage = stage;
+        rounds = new RoundCommands(stage.client().rounds());
         feed = new FeedConsumer(stage.invariantChecker(), 0, "", List.of(TABLE));
     }
 
@@ -112,6 +115,7 @@ final class Requests {
                                 ? stage.client().exportPrimary(server, tableIn(words))
                                 : stage.client().exportAll(server, tableIn(words)))
                         .thenApply(Requests::listing);
+            case "doc" -> rounds.send(words, server);
             case "repair" -> stage.client().repair(server).thenApply(done -> "done");
             case "reopen" -> server.ask(role -> role.reopen(StoryWorld.TABLE)).thenApply(String::valueOf);
             case "status" -> status(server, words.word(1)).thenApply(Requests::describe);

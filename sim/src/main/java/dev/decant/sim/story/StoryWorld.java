@@ -20,7 +20,7 @@ record StoryWorld(
         World world, Deployment deployment, InvariantChecker invariantChecker, Client client, WireTraps wire) {
     static final String TABLE = "t";
 
-    private record StoryLimits(int logBacklog, Duration roundRest) implements Limits {}
+    private record StoryLimits(int logBacklog, Duration roundRest, Duration epochLength) implements Limits {}
 
     private record NodeLimits(long logBytes, int leastFileBytes) implements StoreLimits {}
 
@@ -34,7 +34,8 @@ record StoryWorld(
 
         Limits limits = new StoryLimits(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
-                deploy.duration("round-rest", Limits.STANDARD.roundRest()));
+                deploy.duration("round-rest", Limits.STANDARD.roundRest()),
+                deploy.duration("epoch", Limits.STANDARD.epochLength()));
         Deployment deployment = new Deployment(
                 world,
                 new Deployment.Shape(

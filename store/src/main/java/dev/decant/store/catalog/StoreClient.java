@@ -1,5 +1,6 @@
 package dev.decant.store.catalog;
 
+import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
@@ -24,6 +25,7 @@ public final class StoreClient {
     private final Quorums quorums;
     private final QuorumRows rows;
     private final CatalogStore catalog;
+    private final BallotGroups ballots;
 
     public StoreClient(
             ProtocolLoop loop, Network network, EventListener events, StoreAccess access, StoreLimits limits) {
@@ -37,6 +39,7 @@ public final class StoreClient {
         this.quorums = new Quorums(loop, charters.peers(), directory, limits);
         this.rows = new QuorumRows(loop, quorums, limits);
         this.catalog = new CatalogStore(loop, quorums, rows, charters, limits);
+        this.ballots = new BallotGroups(loop, quorums, charters, limits);
     }
 
     public ProtocolLoop loop() {
@@ -85,6 +88,10 @@ public final class StoreClient {
 
     private CatalogStore catalog() {
         return catalog;
+    }
+
+    public BallotStore ballots() {
+        return ballots;
     }
 
     public SiteFence fence() {

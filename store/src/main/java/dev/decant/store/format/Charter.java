@@ -26,11 +26,20 @@ public record Charter(
     public record Fence(@Tag(1) List<String> sites) {}
 
     public long catalogOf(String site) {
+        return Group.catalogOfSite(numberOf(site));
+    }
+
+    /** Those that hold the site's ballots. The list never changes: two lists would give quorums that do not meet. */
+    public List<Long> ballotGroupsOf(String site) {
+        return List.of(catalogOf(site));
+    }
+
+    public int numberOf(String site) {
         int number = sites.indexOf(site);
         if (number < 0) {
             throw new Unavailable("the cluster has no site " + site + ", only " + String.join(", ", sites));
         }
-        return Group.catalogOfSite(number);
+        return number;
     }
 
     public boolean isFenced(String site, String seenFrom) {

@@ -17,6 +17,9 @@ public record Shard(
     /** The storage of the catalog's rows. No order makes this id. Its shard is filled from the start, in every replica. */
     public static final String CATALOG_STORAGE = "0".repeat(31) + "1";
 
+    /** Likewise, of the records of a site's rounds. */
+    private static final String BALLOT_STORAGE = "0".repeat(31) + "2";
+
     private static final Comparator<Shard> ORDER = Comparator.comparing(Shard::storage)
             .thenComparingLong(it -> it.range.from())
             .thenComparingLong(it -> it.range.to())
@@ -37,6 +40,10 @@ public record Shard(
 
     public static Shard ofCatalog(long group) {
         return new Shard(group, CATALOG_STORAGE, HashRange.ALL);
+    }
+
+    public static Shard ofBallots(long group) {
+        return new Shard(group, BALLOT_STORAGE, HashRange.ALL);
     }
 
     private static Shard ofRun(Storage storage, int run) {

@@ -16,6 +16,11 @@ public interface StoreLimits {
         return Duration.ofMillis(8);
     }
 
+    /** How long a proposer may keep its turn at a key, while others wait. */
+    default Duration turnLasts() {
+        return Duration.ofMillis(500);
+    }
+
     /** A page of rows ends once it has this many bytes. */
     default int pageBytes() {
         return 1 << 20;

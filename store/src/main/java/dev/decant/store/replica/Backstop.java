@@ -151,19 +151,19 @@ final class Backstop {
         return coverage.await(answer.body().vector(), core.limits().callTimeout())
                 .thenCompose(covered -> intake.sift(
                         Intake.entries(shard, Origin.REPEATED, answer.body().heads())))
-                .thenCompose(sifted -> {
-                    if (!sifted.lacking().isEmpty()
-                            && !core.state().shard(shard).state().isSealed()) {
-                        core.record(
-                                Event.REPLICAS_DIFFERED,
-                                "it lacked %d rows of storage %s that %s has"
-                                        .formatted(
-                                                sifted.lacking().size(),
-                                                shard.storage(),
-                                                answer.from().node().name()));
-                    }
-                    return intake.obtain(sifted.lacking());
-                });
+                .thenCompose(sifted -> intake.countSurelyLacking(sifted.lacking())
+                        .thenCompose(count -> {
+                            if (count > 0 && !core.state().shard(shard).state().isSealed()) {
+                                core.record(
+                                        Event.REPLICAS_DIFFERED,
+                                        "it lacked %d rows of storage %s that %s has"
+                                                .formatted(
+                                                        count,
+                                                        shard.storage(),
+                                                        answer.from().node().name()));
+                            }
+                            return intake.obtain(sifted.lacking());
+                        }));
     }
 
     /** The head of a corrupt row may be right, so it does not count as lacking. A merge prefers the intact cell of a version. */

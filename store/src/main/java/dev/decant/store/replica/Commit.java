@@ -89,6 +89,11 @@ final class Commit {
         }
     }
 
+    /** With all changes so far, synced or not. */
+    Optional<Row> row(Place place) {
+        return Optional.ofNullable(pending.slot(place).stored).map(StoredRow::row);
+    }
+
     void writeUnlogged(Shard shard, Row row) {
         PendingRows.Slot slot = pending.slot(new Place(shard, row.key()));
         StoredRow old = slot.stored;

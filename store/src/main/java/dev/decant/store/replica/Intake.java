@@ -13,7 +13,9 @@ import dev.decant.store.replica.PeerCalls.Changes;
 import dev.decant.store.replica.PeerCalls.Wanted;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -98,6 +100,42 @@ final class Intake {
                             next[0] += fetched.answered();
                             return store(fetched.changes(), fetched.seals());
                         }));
+    }
+
+    /**
+     * How many of these this replica surely lacks. Heads do not tell which of two amended rows with one root is ahead, so a page of
+     * those is fetched.
+     */
+    CompletableFuture<Long> countSurelyLacking(List<Entry> lacking) {
+        return core.reader()
+                .rows(lacking.stream()
+                        .map(it -> new Place(it.shard, it.head.key()))
+                        .toList())
+                .thenCompose(own -> {
+                    Map<RowHead, Row> amended = new HashMap<>();
+                    for (int i = 0; i < own.size(); i++) {
+                        RowHead head = lacking.get(i).head;
+                        own.get(i)
+                                .map(StoredRow::row)
+                                .filter(it -> it.isAmended() && it.version().equals(head.version()))
+                                .ifPresent(it -> amended.put(head, it));
+                    }
+                    long sure = (long) lacking.size() - amended.size();
+                    return amended.isEmpty()
+                            ? CompletableFuture.completedFuture(sure)
+                            : links.callAgain(
+                                            sender,
+                                            PeerCalls.FETCH,
+                                            wanted(lacking.stream()
+                                                    .filter(it -> amended.containsKey(it.head))
+                                                    .toList()))
+                                    .thenApply(fetched -> sure
+                                            + fetched.changes().stream()
+                                                    .flatMap(it -> it.rows().stream())
+                                                    .filter(row -> !amended.getOrDefault(row.head(), row)
+                                                            .covers(row))
+                                                    .count());
+                });
     }
 
     private static PeerCalls.Fetch wanted(List<Entry> entries) {

@@ -247,6 +247,10 @@ final class Layout {
         value.put(0, (byte) (value.get(0) | UNLOGGED | NEVER_LOGGED));
     }
 
+    static long greatestMicros(byte[] value) {
+        return Math.max(micros(value), claim(value));
+    }
+
     static StoredRow.Logged logged(byte[] value) {
         int flags = flags(value);
         if ((flags & UNLOGGED) == 0) {

@@ -45,6 +45,9 @@ final class ReplicaState {
         if (Group.isCatalog(group)) {
             state.put(new ShardRecord(Shard.ofCatalog(group), ShardState.FILLED, "", Lineage.NONE, LogVector.EMPTY));
         }
+        if (Group.isCatalog(group) && group != Group.CATALOG) {
+            state.put(new ShardRecord(Shard.ofBallots(group), ShardState.FILLED, "", Lineage.NONE, LogVector.EMPTY));
+        }
         List<Disk.Entry> entries = new ArrayList<>();
         disk.scan(Disk.Column.STATE, Layout.FIRST, Layout.END, (key, value) -> entries.add(new Disk.Entry(key, value)));
         try {

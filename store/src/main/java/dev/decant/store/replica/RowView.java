@@ -3,9 +3,12 @@ package dev.decant.store.replica;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
+import dev.decant.store.format.Expiring;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskSnapshot;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -62,6 +65,17 @@ final class RowView {
 
     private Glance whole(Shard shard, Disk.Entry entry) {
         return new Glance.Whole(row(shard, Layout.keyOf(entry.key()), entry.value()));
+    }
+
+    /** The first entries of the shard's index of deadlines, from the one up to, and without, the other. */
+    List<Expiring> deadlines(Shard shard, Expiring from, Expiring to, int most) {
+        List<Expiring> found = new ArrayList<>();
+        snapshot.scan(
+                Disk.Column.ROWS,
+                Layout.deadlineKey(shard, from),
+                Layout.deadlineKey(shard, to),
+                (key, nothing) -> found.add(Layout.expiring(key)) && found.size() < most);
+        return found;
     }
 
     Row row(Shard shard, Key key, byte[] value) {

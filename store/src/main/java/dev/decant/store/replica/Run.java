@@ -63,6 +63,10 @@ final class Run implements LocalReplica {
         vote = new Vote(core, remains, () -> new Join(core, links, follower, fills, remains, this::voice));
 
         new ClientCalls(core, fills).serve(handlers, coverage, sender::hurryFor);
+        new DeadlineIndex(core).serve(handlers);
+        if (core.isSitesOwnCatalog()) {
+            new BallotKeeper(core).serve(handlers);
+        }
         new PeerAnswers(core).serve(handlers);
         feeds = new LogAnswers(core);
         feeds.serve(handlers);

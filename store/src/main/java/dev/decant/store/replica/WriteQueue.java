@@ -28,6 +28,8 @@ final class WriteQueue {
     /** Each has its own bound, and its own share of every sync, so that a fill's bytes never queue before a client's. */
     enum Kind {
         CLIENT,
+        /** Apart from the leases in the same replica. */
+        BALLOT,
         STREAM,
         FILL,
         /** Small, and awaited by nobody. It waits a little for a sync that is made anyway. */

@@ -1,5 +1,6 @@
 package dev.decant.upgrade.plugin;
 
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
@@ -85,6 +86,21 @@ final class MirroredRows implements RowStore {
                 storage,
                 () -> own.rows().scan(storage, span, limit),
                 ring -> both(ring, storage).scan(span, limit));
+    }
+
+    @Override
+    public CompletableFuture<Void> requireMerging(Storage storage) {
+        return route(
+                storage,
+                Async::done,
+                ring -> ask(storage).thenAccept(now -> {
+                    if (now.isPresent()) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.CONFLICT,
+                                "table-not-upgraded",
+                                "a table takes conditions, patches and a ttl only once the upgrade has copied it");
+                    }
+                }));
     }
 
     private LiveSet both(Storage onRing, Storage storage) {

@@ -1,0 +1,153 @@
+package dev.decant.lab.api;
+
+import static dev.decant.lab.api.Api.doc;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.client.DecantClient;
+import dev.decant.client.DecantException.Refused;
+import dev.decant.client.Document;
+import dev.decant.client.Documents;
+import dev.decant.client.Op;
+import dev.decant.client.WriteOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Conditions, patches and times to live. */
+abstract class RoundCases {
+    private final Sites sites;
+    private final Api api;
+
+    RoundCases(Sites sites) {
+        this.sites = sites;
+        this.api = sites.first();
+    }
+
+    private Api.Answer send(String method, String path, String body, String... headers) {
+        return api.send(method, path, body.replace('\'', '"').getBytes(UTF_8), headers);
+    }
+
+    private Api.Answer patch(String path, String body) {
+        return send("PATCH", path, body, "Content-Type", "application/merge-patch+json");
+    }
+
+    private String reserved(String table, String key) {
+        return doc(table, key) + "?reservation="
+                + api.post("/v1/tables/" + table + "/reservations/" + key, "")
+                        .expect(200)
+                        .get("reservation")
+                        .asText();
+    }
+
+    @Test
+    void aConditionDecidesOnceForAllTries() {
+        String table = sites.create("conditions", 2);
+        String path = doc(table, "k");
+        send("PUT", path, "{}", "If-Match", "*").expect(412, "condition-failed");
+        send("DELETE", path, "", "If-Match", "*").expect(412, "condition-failed");
+        String creation = reserved(table, "k");
+        JsonNode created =
+                send("PUT", creation, "{ 'a': 1 }", "If-None-Match", "*").expect(200);
+        assertThat(send("PUT", creation, "{ 'a': 1 }", "If-None-Match", "*").expect(200))
+                .isEqualTo(created);
+        send("PUT", creation, "{'a':2}", "If-None-Match", "*").expect(409, "reservation-reused");
+        String tag = api.get(path).header("ETag");
+        assertThat(tag + api.get(path).text()).isEqualTo(created.get("version") + "{ \"a\": 1 }");
+
+        String loser = reserved(table, "k");
+        send("PUT", loser, "{}", "If-None-Match", "*").expect(412, "condition-failed");
+        assertThat(IntStream.range(0, 8)
+                        .parallel()
+                        .map(i -> send("PUT", path, "{}", "If-Match", tag).status())
+                        .sorted())
+                .containsExactly(200, 412, 412, 412, 412, 412, 412, 412);
+        send("DELETE", path, "", "If-Match", api.get(path).header("ETag")).expect(200);
+        send("PUT", loser, "{}", "If-None-Match", "*").expect(412, "condition-failed");
+
+        for (String wrong : List.of("W/" + tag, tag + ", " + tag, tag.replace("\"", ""), "\"\"")) {
+            send("PUT", path, "{}", "If-Match", wrong).expect(400, "unsupported-condition");
+        }
+        send("PUT", path, "{}", "If-None-Match", tag).expect(400, "unsupported-condition");
+        send("PUT", path, "{}", "If-None-Match", "*", "If-Match", "*").expect(400, "unsupported-condition");
+        send("PUT", path, "{}", "If-Match", "*", "If-Match", tag).expect(400, "unsupported-condition");
+        send("DELETE", path, "", "If-None-Match", "*").expect(400, "unsupported-condition");
+        for (String wrong : List.of("1", "0s", "-1s", "")) {
+            api.put(path + "?ttl=" + wrong, "{}").expect(400, "invalid-ttl");
+        }
+        api.get(path).expect(404, "document-not-found");
+    }
+
+    @Test
+    void aPatchMergesAndKeepsWhatItDoesNotName() {
+        String table = sites.create("patches", 2);
+        String path = doc(table, "k");
+        patch(path, "{'a':1}").expect(404, "document-not-found");
+        api.put(path + "?ttl=1h", "{'n': 1.50, 'o': {'x': [1, 2], 'y': 2}, 'gone': 0}")
+                .expect(200);
+        Sites.await(() -> sites.last().get(path).status(), status -> status == 200);
+        patch(path, "{'o':{'y':null,'z':3},'gone':null,'b':true}").expect(200);
+        sites.last().send("PATCH", path, "{\"a\":\"far\"}".getBytes(UTF_8)).expect(200);
+        String merged = "{'n':1.50,'o':{'x':[1, 2],'z':3},'a':'far','b':true}".replace('\'', '"');
+        sites.all().forEach(site -> Sites.await(() -> site.get(path).text(), merged::equals));
+        assertThat(sites.all().stream()
+                        .map(site -> site.get(path).header("ETag"))
+                        .distinct())
+                .hasSize(1);
+
+        String half = "x".repeat(600_000);
+        patch(path, "{'big':'" + half + "'}").expect(200);
+        patch(path, "{'bigger':'" + half + "'}").expect(413, "document-too-large");
+        patch(path, "{'a':".repeat(65) + "1" + "}".repeat(65)).expect(400, "invalid-document");
+        send("PATCH", path, "{}", "Content-Type", "application/json-patch+json").expect(400, "unsupported-header");
+        api.delete(path).expect(200);
+        patch(path, "{'a':1}").expect(404, "document-not-found");
+    }
+
+    @Test
+    void theClientCountsEveryVoteAndBatchesKeepTheirOrder() {
+        String table = sites.create("votes", 2);
+        DecantClient client = sites.cluster().client(sites.cluster().sites().get(0));
+        Documents votes = client.documents(table);
+        votes.put("k", "{\"n\":0}", WriteOptions.ifAbsent()).execute();
+        IntStream.range(0, 20)
+                .mapToObj(voter -> CompletableFuture.runAsync(() -> vote(votes), task -> new Thread(task).start()))
+                .toList()
+                .forEach(CompletableFuture::join);
+        assertThat(votes.get("k").execute().orElseThrow().json()).isEqualTo("{\"n\":20}");
+
+        assertThat(client.batch(List.of(
+                                Op.patch(table, "j", "{}"),
+                                Op.put(table, "j", "{\"a\":1}").ifAbsent().ttl(Duration.ofHours(1)),
+                                Op.put(table, "j", "{}").ifAbsent(),
+                                Op.patch(table, "j", "{\"b\":2}").ifMatch("*"),
+                                Op.delete(table, "j").ifMatch("0"),
+                                Op.delete(table, "j").ttl(Duration.ofHours(1)),
+                                Op.get(table, "j").ifMatch("*"),
+                                Op.get(table, "j").atLeast("1".repeat(32)),
+                                Op.get(table, "j")))
+                        .execute())
+                .extracting(it -> it.status() + Objects.toString(it.json(), ""))
+                .containsExactly("404", "200", "412", "200", "412", "400", "400", "503", "200{\"a\":1,\"b\":2}");
+    }
+
+    private static void vote(Documents votes) {
+        while (true) {
+            Document read = votes.get("k").execute().orElseThrow();
+            try {
+                votes.patch(
+                                "k",
+                                "{\"n\":" + (Api.parse(read.json()).get("n").asInt() + 1) + "}",
+                                WriteOptions.ifMatch(read.version()))
+                        .execute();
+                return;
+            } catch (Refused lost) {
+                assertThat(lost.code()).isEqualTo("condition-failed");
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package dev.decant.mover.groups;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.port.BallotStore;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.rounds.Rounds;
+import dev.decant.protocol.rounds.SiteCounts;
+import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.CorruptRow;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.support.SharedRounds;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.DeadlineCalls;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Expiring;
+import dev.decant.store.format.Holder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * A mover's part in time: it advances its site's count, closes the ballots' old epochs, and deletes the documents whose deadlines
+ * have passed. The first site that remains does the first and the last for the retired sites too.
+ */
+public final class DocumentExpiry {
+    private static final int ROUNDS_AT_ONCE = 256;
+    private static final int SHARDS_AT_ONCE = 16;
+
+    private record Work(int site, long group) {}
+
+    private final Ports ports;
+    private final Settings settings;
+    private final MoverMembership membership;
+    private final StoreClient store;
+    private final SiteCounts counts;
+    private final TableViews views;
+    private final Rounds rounds;
+    private final ConcurrencyLimiter room = new ConcurrencyLimiter(() -> ROUNDS_AT_ONCE);
+    private final Set<Work> underWay = new HashSet<>();
+    private final PeriodicTask counting;
+    private final PeriodicTask sweeping;
+    private long closed;
+    private boolean isClosing;
+    private int sweeps;
+
+    public DocumentExpiry(Ports ports, Settings settings, MoverMembership membership, StoreClient store) {
+        this.ports = ports;
+        this.settings = settings;
+        this.membership = membership;
+        this.store = store;
+        Limits limits = settings.limits();
+        Catalog catalog = new Catalog(ports, limits);
+        SharedRounds<String, String, TableFacts> loads =
+                new SharedRounds<>(Integer.MAX_VALUE, (table, asked) -> catalog.load(table));
+        views = TableViews.byReading(table -> loads.join(table, table), settings.site());
+        counts = new SiteCounts(ports, limits, store.ballots());
+        rounds = new Rounds(ports, limits, store.ballots(), views);
+        counting = new PeriodicTask(ports, () -> limits.countStep().dividedBy(isCounter() ? 20 : 4), this::count);
+        sweeping = new PeriodicTask(ports, limits::countStep, this::sweep);
+    }
+
+    public List<PeriodicTask> routines() {
+        return List.of(counting, sweeping);
+    }
+
+    private boolean isCounter() {
+        return membership.owns("count");
+    }
+
+    private List<Integer> sitesToSeeTo(BallotStore.Cluster cluster) {
+        Stream<String> inherited =
+                settings.sites().get(0).equals(settings.site()) ? settings.retiredSites().stream() : Stream.empty();
+        return Stream.concat(Stream.of(settings.site()), inherited)
+                .map(cluster.sites()::indexOf)
+                .filter(it -> it >= 0)
+                .toList();
+    }
+
+    private CompletableFuture<?> count() {
+        return isCounter()
+                ? store.ballots()
+                        .cluster()
+                        .thenCompose(cluster -> Async.map(sitesToSeeTo(cluster), counts::advance))
+                        .thenRun(sweeping::hurry)
+                : Async.done();
+    }
+
+    /** It only begins the work, so that a group which is slow or has much to do holds up no other. */
+    private CompletableFuture<?> sweep() {
+        sweeps++;
+        return counts.now().thenAcceptBoth(store.directory().groupIds(ports.metadata()::poll), (now, groups) -> {
+            close(counts.closableAt(now.of(now.cluster().ownSite())));
+            for (int site : sitesToSeeTo(now.cluster())) {
+                for (long group : groups) {
+                    Work work = new Work(site, group);
+                    if (membership.owns("expiry " + group) && underWay.add(work)) {
+                        reported(Async.call(() -> sweep(group, new Amendments.Deadline(site, now.of(site)))))
+                                .thenRun(() -> underWay.remove(work));
+                    }
+                }
+            }
+        });
+    }
+
+    private CompletableFuture<?> sweep(long group, Amendments.Deadline passed) {
+        return store.directory()
+                .group(group)
+                .thenCompose(view -> (view.isIn(settings.site())
+                                ? completedFuture(settings.site())
+                                : store.quorums().groups().hostOf(view, settings.site()))
+                        .thenApply(view::candidatesIn))
+                .thenCompose(holders -> dueShards(holders, 0, passed))
+                .thenCompose(due -> Async.forEach(
+                        due.body().shards(), SHARDS_AT_ONCE, shard -> reported(expire(due.from(), shard, passed))));
+    }
+
+    private void close(long epoch) {
+        if (epoch > closed && isCounter() && !isClosing) {
+            isClosing = true;
+            reported(rounds.close(epoch).thenRun(() -> closed = epoch)).thenRun(() -> isClosing = false);
+        }
+    }
+
+    private <Q extends Record, A extends Record> CompletableFuture<Answer<A>> call(
+            Holder holder, Call<Q, A> call, Q request) {
+        return store.quorums()
+                .peers()
+                .call(holder, call, request, store.limits().callTimeout());
+    }
+
+    private CompletableFuture<Answer<DeadlineCalls.DueShards>> dueShards(
+            List<Holder> holders, int failures, Amendments.Deadline passed) {
+        Holder holder = holders.get(Math.floorMod(sweeps + failures, holders.size()));
+        return call(holder, DeadlineCalls.SHARDS, new DeadlineCalls.AskShards(passed.site(), passed.count()))
+                .exceptionallyCompose(failure -> {
+                    store.directory().doubt(holder.id().group());
+                    return failures + 1 < holders.size()
+                            ? dueShards(holders, failures + 1, passed)
+                            : failedFuture(failure);
+                });
+    }
+
+    /** A copy that is only retained keeps its documents. If it comes back, it is given their markers. */
+    private CompletableFuture<?> expire(Holder holder, DeadlineCalls.DueShard due, Amendments.Deadline passed) {
+        return views.hold(TableRef.named(due.table())).thenCompose(held -> {
+            TableRef table = TableRef.of(due.table(), held.view().incarnation());
+            boolean isLive = held.view().live().stream()
+                    .anyMatch(it -> it.id().equals(due.shard().storage()));
+            List<Expiring> next = new ArrayList<>(List.of(Expiring.first(passed.site())));
+            return Async.repeatWhile(
+                    () -> isLive && sweeping.isStarted() && !next.isEmpty(),
+                    () -> call(
+                                    holder,
+                                    DeadlineCalls.KEYS,
+                                    new DeadlineCalls.AskKeys(due.shard(), next.remove(0), passed.count()))
+                            .thenCompose(page -> {
+                                page.body().next().ifPresent(next::add);
+                                return Async.forEach(
+                                        page.body().keys(),
+                                        ROUNDS_AT_ONCE,
+                                        key -> room.pass(() -> expire(table, key, passed)));
+                            }));
+        });
+    }
+
+    /** One damaged row must not keep all later ones from expiring. */
+    private CompletableFuture<Void> expire(TableRef table, Key key, Amendments.Deadline passed) {
+        return rounds.expire(table, key, passed)
+                .thenAccept(expired -> {})
+                .exceptionallyCompose(
+                        failure -> Async.cause(failure) instanceof CorruptRow ? Async.done() : failedFuture(failure));
+    }
+
+    /** The next sweep tries again. A refusal means that the table has gone. */
+    private CompletableFuture<Void> reported(CompletableFuture<?> work) {
+        return work.handle((done, failure) -> {
+            if (failure != null && !(Async.cause(failure) instanceof RequestRefused)) {
+                PeriodicTask.reportIfBug(ports, "expiry", failure);
+            }
+            return null;
+        });
+    }
+}

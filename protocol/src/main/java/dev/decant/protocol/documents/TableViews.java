@@ -1,0 +1,35 @@
+package dev.decant.protocol.documents;
+
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.catalog.TableView;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Tables' views, for work that must know at several points whether its view still stands. */
+public interface TableViews {
+    /** @param stands true only if no move can yet have relied on this process using another view */
+    record Held(TableView view, Supplier<CompletableFuture<Boolean>> stands) {}
+
+    /** It fails as a request for a document of that table would. */
+    CompletableFuture<Held> hold(TableRef table);
+
+    /** For a process without a lease. No handshake begins before the site's catalog has the fact that it is about. */
+    static TableViews byReading(Function<String, CompletableFuture<TableFacts>> load, String site) {
+        return table -> load.apply(table.name()).thenApply(facts -> {
+            TableView view = facts.viewIn(site);
+            if (view.equals(TableView.NONE) || !table.allows(view.incarnation())) {
+                throw table.notFound();
+            }
+            if (view.live().isEmpty()) {
+                throw table.notReady();
+            }
+            return new Held(
+                    view,
+                    () -> load.apply(table.name())
+                            .thenApply(now -> now.liveRanks().equals(facts.liveRanks())
+                                    && now.viewIn(site).equals(view)));
+        });
+    }
+}

@@ -1,0 +1,122 @@
+package dev.decant.protocol.rounds;
+
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.Amendments.Deadline;
+import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.JsonMembers;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a request would do to a row.
+ *
+ * @param text the document or the patch
+ * @param deadline of a put, the document's. Of an expiry, the latest that has passed
+ */
+public record Change(Kind kind, Condition condition, byte[] text, Deadline deadline) {
+    public static final int DOCUMENT_BYTES = 1 << 20;
+
+    /** A patched row keeps its base, and every name that was removed. */
+    public static final int CELL_BYTES = 4 * DOCUMENT_BYTES;
+
+    /** No row's deadline has passed by then, so its round only finishes what an earlier one left. */
+    static final Change NOTHING = expiry(Deadline.NONE);
+
+    public enum Kind {
+        PUT,
+        DELETE,
+        PATCH,
+        EXPIRY
+    }
+
+    /** @param floor the table's, which every new timestamp goes above */
+    record Moment(long micros, long floor, int site, RandomGenerator random) {}
+
+    record Effect(Ruling.Kind kind, Optional<Row> row) {}
+
+    static Change expiry(Deadline passed) {
+        return new Change(Kind.EXPIRY, Condition.PRESENT, new byte[0], passed);
+    }
+
+    Effect applyTo(Key key, Optional<Row> row, Moment now) {
+        Optional<Row> document = row.filter(it -> !it.isDeletion());
+        if (!condition.holdsFor(document)) {
+            return new Effect(Ruling.Kind.CONDITION_FAILED, row);
+        }
+        return switch (kind) {
+            case PUT, DELETE -> replace(key, row, now);
+            case PATCH -> document.map(it -> patched(it, now)).orElseGet(() -> new Effect(Ruling.Kind.NOT_FOUND, row));
+            case EXPIRY -> expire(document.orElseThrow(), now);
+        };
+    }
+
+    /** The root stays, or is the least. Otherwise a plain put with an earlier reservation would be acknowledged, and never seen. */
+    private Effect replace(Key key, Optional<Row> row, Moment now) {
+        DocumentVersion old = row.filter(Row::isWritten)
+                .map(Row::shownVersion)
+                .orElseGet(() -> DocumentVersion.of(new Version(now.floor + 1, 0)));
+        Version turn = new Version(above(old.turn().micros(), now), now.random.nextLong() << 1);
+        if (turn.micros() > Version.GREATEST_MICROS) {
+            return new Effect(Ruling.Kind.NO_GREATER_VERSION, row);
+        }
+        Version root = Safeguard.KEEP_ROOT.holds()
+                ? old.root()
+                : new Version(above(old.root().micros(), now), turn.tag());
+        Row base = kind == Kind.PUT ? Row.document(key, turn, text) : Row.deletion(key, turn);
+        return applied(Row.amended(key, root, Amendments.unpatched(turn, base.cell(), deadline)));
+    }
+
+    private Effect patched(Row row, Moment now) {
+        Amendments old = row.amendments();
+        // Above every site's, or this patch could lose a field to one that it has seen.
+        long micros = above(
+                Safeguard.PATCH_ABOVE_ALL_SITES.holds()
+                        ? old.seen().values().stream().reduce(0L, Math::max)
+                        : old.seen().getOrDefault(now.site, 0L),
+                now);
+        if (micros > Version.GREATEST_MICROS) {
+            return new Effect(Ruling.Kind.NO_GREATER_VERSION, Optional.of(row));
+        }
+        JsonMembers document = new JsonMembers(row.text());
+        SortedMap<String, byte[]> changes = document.changedBy(new JsonMembers(text));
+        SortedMap<Integer, Long> seen = new TreeMap<>(old.seen());
+        seen.put(now.site, micros);
+        SortedMap<String, Amendments.Field> fields = new TreeMap<>(old.fields());
+        changes.forEach((name, value) -> fields.put(name, new Amendments.Field(micros, now.site, value)));
+        Row patched = Row.amended(
+                row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields));
+        boolean isTooLarge = patched.cell().length > CELL_BYTES
+                || (patched.cell().length > DOCUMENT_BYTES && patched.document().remaining() > DOCUMENT_BYTES);
+        return isTooLarge ? new Effect(Ruling.Kind.TOO_LARGE, Optional.of(row)) : applied(patched);
+    }
+
+    /** The marker's turn is the very next, so that any renewal beats it, also one that another site has yet to tell of. */
+    private Effect expire(Row row, Moment now) {
+        Deadline own = row.deadline();
+        boolean isDue = !own.equals(Deadline.NONE) && own.site() == deadline.site() && own.count() <= deadline.count();
+        if (deadline.equals(Deadline.NONE) || (!isDue && Safeguard.EXPIRY_CHECKS_ROW.holds())) {
+            return new Effect(Ruling.Kind.CONDITION_FAILED, Optional.of(row));
+        }
+        Version old = row.shownVersion().turn();
+        Version turn =
+                new Version(Safeguard.LEAST_EXPIRY.holds() ? old.micros() : above(old.micros(), now), old.tag() + 1);
+        return applied(Row.amended(
+                row.key(),
+                row.version(),
+                Amendments.unpatched(turn, Row.deletion(row.key(), turn).cell(), Deadline.NONE)));
+    }
+
+    private static long above(long micros, Moment now) {
+        return Math.max(now.micros, Math.max(micros, now.floor) + 1);
+    }
+
+    private static Effect applied(Row row) {
+        return new Effect(Ruling.Kind.APPLIED, Optional.of(row));
+    }
+}

@@ -1,0 +1,44 @@
+package dev.decant.protocol.rounds;
+
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** A request that waits for a round. */
+final class Petition {
+    final CompletableFuture<String> answer = new CompletableFuture<>();
+    final Change change;
+    final BooleanSupplier isWanted;
+    final long arrivedNanos;
+
+    /** One without a reservation gets it in its first round. An expiry needs none, as a second one changes nothing. */
+    Optional<RequestId> id;
+
+    /** Whether some ballot's value has it, and so it may yet take effect. */
+    boolean isProposed;
+
+    Petition(Change change, Optional<RequestId> id, BooleanSupplier isWanted, long arrivedNanos) {
+        this.change = change;
+        this.id = id;
+        this.isWanted = isWanted;
+        this.arrivedNanos = arrivedNanos;
+    }
+
+    /** A refusal says that nothing has changed, which nobody knows once the request has been proposed. */
+    void fail(Throwable failure) {
+        answer.completeExceptionally(
+                isProposed && failure instanceof RequestRefused
+                        ? new Unavailable("during the write: " + failure.getMessage())
+                        : failure);
+    }
+
+    void tell(Ruling ruling) {
+        try {
+            answer.complete(ruling.answer(id.orElseThrow()));
+        } catch (RequestRefused refusal) {
+            answer.completeExceptionally(refusal);
+        }
+    }
+}

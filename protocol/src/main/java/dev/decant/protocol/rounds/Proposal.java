@@ -1,0 +1,58 @@
+package dev.decant.protocol.rounds;
+
+import dev.decant.protocol.port.BallotStore;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The value of a ballot.
+ *
+ * @param subject absent once it is done
+ * @param row what the table's live storages are to be given
+ * @param rulings those of the key's latest requests. Earlier ones have been <em>filed</em>, each as a row of its own
+ * @param filedUpTo no request of a later epoch has a filed ruling
+ * @param closed the rulings of requests up to this epoch may have been dropped
+ */
+record Proposal(Optional<Subject> subject, Optional<Row> row, List<Ruling> rulings, long filedUpTo, long closed) {
+    static final Proposal NONE = new Proposal(Optional.empty(), Optional.empty(), List.of(), 0, 0);
+
+    Proposal done() {
+        return new Proposal(Optional.empty(), Optional.empty(), rulings, filedUpTo, closed);
+    }
+
+    Proposal doneAndFiled() {
+        long latest = rulings.stream().mapToLong(it -> it.request().epoch()).reduce(filedUpTo, Math::max);
+        return new Proposal(Optional.empty(), Optional.empty(), List.of(), latest, closed);
+    }
+
+    private byte[] toBytes() {
+        return RecordCodec.out()
+                .optional(subject, Subject::write)
+                .optional(row, (out, it) -> out.number(it.micros()).bytes(it.cell()))
+                .list(rulings, Ruling::write)
+                .number(filedUpTo)
+                .number(closed)
+                .seal();
+    }
+
+    Row under(Key record, long ballot) {
+        return Row.document(
+                record, new Version(ballot, subject.isPresent() ? BallotStore.UNDER_WAY : BallotStore.DONE), toBytes());
+    }
+
+    static Proposal of(Row accepted) {
+        return RecordCodec.read(accepted.text(), in -> {
+            Optional<Subject> subject = in.optional(Subject::read);
+            return new Proposal(
+                    subject,
+                    in.optional(row -> new Row(subject.orElseThrow().key(), row.number(), row.bytes())),
+                    in.list(Ruling::read),
+                    in.number(),
+                    in.number());
+        });
+    }
+}

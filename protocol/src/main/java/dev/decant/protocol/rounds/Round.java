@@ -1,0 +1,252 @@
+package dev.decant.protocol.rounds;
+
+import dev.decant.protocol.ProtocolLimits;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.documents.LiveSet;
+import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.port.BallotStore;
+import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * One ballot, for all the requests that wait for one key in one process.
+ *
+ * <ol>
+ *   <li>A quorum of the ballot group promises to refuse lesser ballots, and tells the value that it accepted last.
+ *   <li>Only then is the key read. An earlier round's row is by now in the table, or else in that value.
+ *   <li>The requests are applied in order, to the two merged. One that already has a ruling keeps it.
+ *   <li>A quorum accepts the new row and the rulings. From then on, every later round has them.
+ *   <li>The row goes to the live storages, and the requests are answered.
+ *   <li>The value is marked done, so that later rounds need not carry the row.
+ * </ol>
+ */
+final class Round {
+    private static final int RANDOM_BITS = 10;
+
+    /** Another round has come between, or the table's view has changed. The requests need a new round. */
+    static final class Overtaken extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Overtaken() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** What all rounds of a process share. */
+    record Setting(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views) {}
+
+    private final Setting setting;
+    private final BallotStore ballots;
+    private final Subject subject;
+    private final Key record;
+    private final TableViews.Held held;
+    private final LiveSet live;
+    private final int site;
+    private final List<Petition> petitions;
+    private final Map<String, Ruling> rulings = new LinkedHashMap<>();
+    private final Map<String, Ruling> filed = new HashMap<>();
+    private final List<Runnable> answers = new ArrayList<>();
+    private final long ballot;
+    private BallotStore.Turn turn;
+    private Proposal inherited = Proposal.NONE;
+    private List<Long> clocks = List.of();
+    private long closed;
+
+    Round(
+            Setting setting,
+            Subject subject,
+            BallotStore.Turn turn,
+            TableViews.Held held,
+            int site,
+            List<Petition> petitions) {
+        this.setting = setting;
+        this.ballots = setting.ballots;
+        this.subject = subject;
+        this.record = turn.record();
+        this.turn = turn;
+        this.held = held;
+        this.live = new LiveSet(setting.ports, held.view().live());
+        this.site = site;
+        this.petitions = petitions;
+        // The next epoch to be sealed may have little time left. And a value must outlast the epochs of its rulings.
+        long epoch = petitions.stream()
+                .flatMap(it -> it.id.stream())
+                .mapToLong(RequestId::epoch)
+                .reduce(turn.sealed() + 2, Math::max);
+        this.ballot = Math.max(epoch << BallotStore.EPOCH_SHIFT, turn.greatest() + 1)
+                + setting.ports.loop().random().nextInt(1 << RANDOM_BITS);
+    }
+
+    /** The turn, with what this round has learnt of the ballots to go above. */
+    BallotStore.Turn turn() {
+        return turn;
+    }
+
+    /** Answers at least the first request, or fails. Either way it ends the turn. */
+    CompletableFuture<Void> run() {
+        return ballots.prepare(record, ballot)
+                .thenAccept(this::inherit)
+                .thenCompose(promised -> live.read(subject.key()).thenCombine(lookUpFiled(), (row, looked) -> row))
+                .thenCompose(read -> requireView().thenCompose(stands -> carryOut(decide(read))))
+                .whenComplete((done, failure) ->
+                        ballots.finish(turn, failure == null ? done : Optional.empty(), hasTooManyRulings()))
+                .thenRun(() -> answers.forEach(Runnable::run));
+    }
+
+    private void requireGranted(BallotStore.Verdict verdict) {
+        if (!verdict.isGranted()) {
+            turn = new BallotStore.Turn(
+                    record,
+                    turn.ticket(),
+                    Math.max(ballot, verdict.greatest()),
+                    verdict.epochs().sealed());
+            throw new Overtaken();
+        }
+    }
+
+    private CompletableFuture<Void> requireView() {
+        return held.stands().get().thenAccept(stands -> {
+            if (!stands && Safeguard.ROUND_CHECKS_VIEW.holds()) {
+                throw new Overtaken();
+            }
+        });
+    }
+
+    /** A value of a closed epoch that is still under way never had a quorum, and the value that replaced it may be forgotten. */
+    private void inherit(BallotStore.Verdict promise) {
+        requireGranted(promise);
+        clocks = promise.clocks();
+        closed = promise.epochs().closed();
+        inherited = promise.accepted()
+                .filter(it -> BallotStore.epochOf(it.micros()) > closed)
+                .map(Proposal::of)
+                .orElse(Proposal.NONE);
+        closed = Math.max(closed, inherited.closed());
+        inherited.rulings().forEach(it -> rulings.put(it.request().name(), it));
+    }
+
+    /** After the promise: a value loses its rulings only once a quorum has filed them. */
+    private CompletableFuture<Void> lookUpFiled() {
+        List<Key> keys = petitions.stream()
+                .flatMap(it -> it.id.stream())
+                .filter(id -> id.epoch() <= inherited.filedUpTo() && !rulings.containsKey(id.name()))
+                .map(id -> id.keyBeside(record))
+                .toList();
+        return keys.isEmpty()
+                ? Async.done()
+                : ballots.look(keys).thenAccept(looked -> {
+                    closed = Math.max(closed, looked.closed());
+                    looked.rows().stream()
+                            .map(it -> RecordCodec.read(it.text(), Ruling::read))
+                            .forEach(it -> filed.put(it.request().name(), it));
+                });
+    }
+
+    private Proposal decide(Optional<Row> read) {
+        ProtocolLoop loop = setting.ports.loop();
+        Change.Moment now = new Change.Moment(
+                LatestVersion.time(clocks, loop.wallMicros()), held.view().versionFloor(), site, loop.random());
+        Optional<Row> row = Stream.concat(
+                        read.stream(), inherited.row().filter(it -> Safeguard.INHERIT_ROW.holds()).stream())
+                .reduce(Row::merge);
+        rulings.values().removeIf(it -> it.request().epoch() <= closed);
+        long bytes = 0;
+        for (int next = 0; next < petitions.size() && bytes < setting.limits.bytesPerRound(); next++) {
+            Petition petition = petitions.get(next);
+            bytes += petition.change.kind() == Change.Kind.PATCH
+                    ? row.map(Row::bytes).orElse(0) + petition.change.text().length
+                    : 0;
+            row = judge(petition, row, now);
+        }
+        return new Proposal(
+                Optional.of(subject),
+                row.equals(read) ? Optional.empty() : row,
+                List.copyOf(rulings.values()),
+                inherited.filedUpTo(),
+                closed);
+    }
+
+    private Optional<Row> judge(Petition petition, Optional<Row> row, Change.Moment now) {
+        if (petition.change.kind() == Change.Kind.EXPIRY) {
+            answers.add(() -> petition.answer.complete(""));
+            return petition.change.applyTo(subject.key(), row, now).row();
+        }
+        RequestId id = petition.id.orElseGet(() -> new RequestId(
+                BallotStore.epochOf(ballot),
+                now.random().nextLong(),
+                now.random().nextLong(),
+                0));
+        if (id.epoch() <= closed && Safeguard.REFUSE_CLOSED.holds()) {
+            if (petition.id.isEmpty()) {
+                throw new Overtaken();
+            }
+            petition.fail(RequestRefused.reservationExpired());
+            return row;
+        }
+        petition.id = Optional.of(id);
+        Ruling known = Safeguard.RULINGS_STAND.holds() ? rulings.getOrDefault(id.name(), filed.get(id.name())) : null;
+        if (known != null) {
+            answers.add(() -> petition.tell(known));
+            return row;
+        }
+        // After the read: the client may since have written again, and this write must not be applied on top of that.
+        if (!petition.isWanted.getAsBoolean()) {
+            petition.fail(Unavailable.hungUp());
+            return row;
+        }
+        Change.Effect effect = petition.change.applyTo(subject.key(), row, now);
+        Ruling ruling = new Ruling(
+                id,
+                effect.kind(),
+                effect.kind() == Ruling.Kind.APPLIED
+                        ? effect.row().orElseThrow().shownVersion().toString()
+                        : "");
+        rulings.put(id.name(), ruling);
+        petition.isProposed = true;
+        answers.add(() -> petition.tell(ruling));
+        return effect.row();
+    }
+
+    private boolean hasTooManyRulings() {
+        return rulings.size() > setting.limits.rulingsInRecord();
+    }
+
+    /** A refusal is accepted too: it rests on the inherited row, and must outrank any value that this round has not met. */
+    private CompletableFuture<Optional<Row>> carryOut(Proposal proposal) {
+        boolean files = hasTooManyRulings();
+        if (proposal.row().isEmpty() && !files) {
+            return (Safeguard.ACCEPT_REFUSALS.holds() ? accept(proposal.done()) : Async.done())
+                    .thenApply(accepted -> Optional.empty());
+        }
+        return accept(proposal)
+                .thenCompose(accepted -> CompletableFuture.allOf(
+                        proposal.row().isPresent() ? live.write(proposal.row().get()) : Async.done(),
+                        files
+                                ? ballots.store(proposal.rulings().stream()
+                                        .map(it -> it.filedUnder(record))
+                                        .toList())
+                                : Async.done()))
+                .thenCompose(written -> requireView())
+                .thenApply(stands ->
+                        Optional.of((files ? proposal.doneAndFiled() : proposal.done()).under(record, ballot)));
+    }
+
+    private CompletableFuture<Void> accept(Proposal proposal) {
+        return ballots.accept(proposal.under(record, ballot)).thenAccept(this::requireGranted);
+    }
+}

@@ -1,0 +1,164 @@
+package dev.decant.protocol.rounds;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.decant.protocol.ProtocolLimits;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.LiveSet;
+import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.port.BallotStore;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** A process's conditional writes, patches and expiries. It runs one {@link Round} at a time for each key. */
+public final class Rounds {
+    private static final long FIRST_BACKOFF_NANOS = 1_000_000;
+    private static final int MOST_DOUBLINGS = 8;
+
+    private final Round.Setting setting;
+    private final ProtocolLoop loop;
+    private final BallotStore ballots;
+    private final Map<Subject, Line> lines = new HashMap<>();
+
+    public Rounds(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views) {
+        this.setting = new Round.Setting(ports, limits, ballots, views);
+        this.loop = ports.loop();
+        this.ballots = ballots;
+    }
+
+    /**
+     * Gives the new version. A {@link RequestRefused} changed nothing; after any other failure the write may yet take effect.
+     *
+     * @param id the same for all tries of a request that may be sent more than once
+     * @param isWanted asked just before the write is proposed. If not, it is given up
+     */
+    public CompletableFuture<String> write(
+            TableRef table, Key key, Change change, Optional<RequestId> id, BooleanSupplier isWanted) {
+        Petition petition = new Petition(change, id, isWanted, loop.nanos());
+        return setting.views()
+                .hold(table)
+                .thenCompose(held -> new LiveSet(setting.ports(), held.view().live())
+                        .requireMerging()
+                        .thenCompose(merges -> {
+                            Line line = lines.computeIfAbsent(
+                                    new Subject(
+                                            table.name(),
+                                            held.view().incarnation(),
+                                            held.view().key(key)),
+                                    Line::new);
+                            line.add(petition);
+                            return petition.answer;
+                        }));
+    }
+
+    /** Deletes the document if its deadline is of that site, and no later. */
+    public CompletableFuture<?> expire(TableRef table, Key key, Amendments.Deadline passed) {
+        return unlessGone(write(table, key, Change.expiry(passed), Optional.empty(), () -> true));
+    }
+
+    /** Closes the epochs up to this one, after which the ballot groups forget them. */
+    public CompletableFuture<Void> close(long epoch) {
+        return ballots.close(epoch, unfinished -> {
+            Subject subject = Proposal.of(unfinished).subject().orElseThrow();
+            return unlessGone(write(subject.tableRef(), subject.key(), Change.NOTHING, Optional.empty(), () -> true));
+        });
+    }
+
+    private static CompletableFuture<?> unlessGone(CompletableFuture<String> round) {
+        return round.exceptionallyCompose(failure ->
+                Async.cause(failure) instanceof RequestRefused ? completedFuture("") : failedFuture(failure));
+    }
+
+    /** The requests that wait for one key. */
+    private final class Line {
+        final Subject subject;
+        final List<Petition> waiting = new ArrayList<>();
+        BallotStore.Turn last;
+        boolean isRunning;
+        int conflicts;
+
+        Line(Subject subject) {
+            this.subject = subject;
+            this.last = new BallotStore.Turn(subject.record(), 0, 0, 0);
+        }
+
+        void add(Petition petition) {
+            waiting.add(petition);
+            if (!isRunning) {
+                isRunning = true;
+                Async.repeatWhile(
+                        this::hasWork,
+                        () -> ballots.awaitTurn(last.record(), conflicts).thenCompose(this::use));
+            }
+        }
+
+        boolean hasWork() {
+            long tooEarly = loop.nanos() - setting.limits().roundPatience().toNanos();
+            for (int i = 0; i < waiting.size() && waiting.get(i).arrivedNanos - tooEarly < 0; i++) {
+                waiting.get(i).fail(new Unavailable("a turn at this key, for which too many writes wait"));
+            }
+            waiting.removeIf(it -> it.answer.isDone());
+            if (waiting.isEmpty()) {
+                lines.remove(subject);
+            }
+            return !waiting.isEmpty();
+        }
+
+        /** The requests are chosen before the ballot: one that came later might miss a write that was answered before it began. */
+        CompletableFuture<Void> use(BallotStore.Turn given) {
+            last = new BallotStore.Turn(
+                    given.record(),
+                    given.ticket(),
+                    Math.max(given.greatest(), last.greatest()),
+                    Math.max(given.sealed(), last.sealed()));
+            List<Petition> chosen = List.copyOf(
+                    waiting.subList(0, Math.min(waiting.size(), setting.limits().requestsPerRound())));
+            return ballots.cluster()
+                    .thenCompose(cluster -> setting.views()
+                            .hold(subject.tableRef())
+                            .thenApply(held -> Map.entry(
+                                    held, new Round(setting, subject, last, held, cluster.ownSite(), chosen))))
+                    .whenComplete((round, failure) -> {
+                        if (failure != null) {
+                            ballots.finish(given, Optional.empty(), false);
+                        }
+                    })
+                    .thenCompose(it -> run(it.getKey(), it.getValue()))
+                    .exceptionally(failure -> {
+                        chosen.forEach(it -> it.fail(Async.cause(failure)));
+                        return null;
+                    });
+        }
+
+        /** A call may have failed just because its storage has left the view. */
+        CompletableFuture<Void> run(TableViews.Held held, Round round) {
+            return round.run().thenRun(() -> conflicts = 0).exceptionallyCompose(failure -> {
+                last = round.turn();
+                return Async.cause(failure) instanceof Round.Overtaken
+                        ? backOff()
+                        : held.stands().get().thenCompose(stands -> stands ? failedFuture(failure) : backOff());
+            });
+        }
+
+        CompletableFuture<Void> backOff() {
+            return Async.sleep(
+                    loop,
+                    Duration.ofNanos(
+                            loop.random().nextLong(FIRST_BACKOFF_NANOS << Math.min(conflicts++, MOST_DOUBLINGS))));
+        }
+    }
+}

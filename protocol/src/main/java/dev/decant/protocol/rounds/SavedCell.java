@@ -1,0 +1,108 @@
+package dev.decant.protocol.rounds;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.Amendments.Deadline;
+import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What a backup keeps of a row beside its version and its document. A patched row that was restored flat would merge wrongly with
+ * another copy of itself.
+ *
+ * @param base the text of the last put. Empty if no name has been patched, and so it is the document
+ * @param cluster whose counts the deadline goes by
+ * @param secondsLeft until the deadline, when it was saved. Another cluster goes by that
+ */
+public record SavedCell(
+        byte[] base, SortedMap<String, Amendments.Field> fields, Deadline deadline, long cluster, long secondsLeft) {
+    /** Of a row whose version and document say it all. */
+    public static final SavedCell NONE = new SavedCell(new byte[0], Collections.emptySortedMap(), Deadline.NONE, 0, 0);
+
+    /** @param now needed only for a row with a deadline */
+    public static Optional<SavedCell> of(Row row, Optional<SiteCounts.Now> now) {
+        if (!row.isAmended()) {
+            return Optional.empty();
+        }
+        Amendments all = row.amendments();
+        byte[] base = all.fields().isEmpty() ? NONE.base : row.baseText();
+        if (all.deadline().equals(Deadline.NONE)) {
+            return all.seen().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new SavedCell(base, all.fields(), Deadline.NONE, 0, 0));
+        }
+        long left = Math.max(
+                0, all.deadline().count() - now.orElseThrow().of(all.deadline().site()));
+        return Optional.of(new SavedCell(
+                base, all.fields(), all.deadline(), now.get().cluster().id(), left));
+    }
+
+    /** The same, with the deadline that it has in this cluster. */
+    public SavedCell in(SiteCounts.Now now) {
+        return deadline.equals(Deadline.NONE) || cluster == now.cluster().id()
+                ? this
+                : new SavedCell(
+                        base, fields, now.plus(secondsLeft + 1), now.cluster().id(), secondsLeft);
+    }
+
+    /** @throws IllegalArgumentException if the three do not belong together */
+    public Row toRow(Key key, DocumentVersion version, byte[] document) {
+        Version written = version.turn().equals(Amendments.NO_TURN) ? version.root() : version.turn();
+        byte[] plain =
+                Row.document(key, written, fields.isEmpty() ? document : base).cell();
+        Row row = Row.amended(
+                key, version.root(), new Amendments(version.turn(), plain, deadline, version.seen(), fields));
+        boolean isSeen = fields.values().stream()
+                .allMatch(it -> it.micros() > 0 && it.micros() <= version.seen().getOrDefault(it.site(), 0L));
+        if (!isSeen || version.turn().tag() % 2 != 0 || !Arrays.equals(row.text(), document)) {
+            throw new IllegalArgumentException(
+                    "give the version, doc and cell of one entry, just as an exact scan showed them");
+        }
+        return row;
+    }
+
+    public String toText() {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(toBytes());
+    }
+
+    private byte[] toBytes() {
+        return RecordCodec.out()
+                .bytes(base)
+                .list(
+                        fields.entrySet(),
+                        (out, it) -> out.text(it.getKey())
+                                .number(it.getValue().micros())
+                                .number(it.getValue().site())
+                                .bytes(it.getValue().value()))
+                .number(deadline.site())
+                .number(deadline.count())
+                .number(cluster)
+                .number(secondsLeft)
+                .seal();
+    }
+
+    /** @throws IllegalArgumentException if it is not such a text */
+    public static SavedCell parse(String text) {
+        try {
+            return RecordCodec.read(Base64.getUrlDecoder().decode(text), in -> {
+                byte[] base = in.bytes();
+                SortedMap<String, Amendments.Field> fields = new TreeMap<>();
+                in.list(it -> Map.entry(it.text(), new Amendments.Field(it.number(), it.integer(), it.bytes())))
+                        .forEach(it -> fields.put(it.getKey(), it.getValue()));
+                return new SavedCell(base, fields, new Deadline(in.integer(), in.number()), in.number(), in.number());
+            });
+        } catch (Unavailable unreadable) {
+            throw new IllegalArgumentException("give a cell just as an exact scan showed it", unreadable);
+        }
+    }
+}

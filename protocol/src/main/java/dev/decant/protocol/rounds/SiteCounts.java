@@ -1,0 +1,154 @@
+package dev.decant.protocol.rounds;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.protocol.ProtocolLimits;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.BallotStore;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.row.Amendments.Deadline;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each site's <em>count</em> of seconds, by which documents expire and ballots' epochs end. A mover reads it, sleeps for a step, and
+ * writes what it read plus the step. The greatest wins. So no clock, pause or rival can hurry it, and it stands still without movers.
+ */
+public final class SiteCounts {
+    private static final MetadataPartition COUNTS = MetadataPartition.everywhere("counts");
+
+    /** One for the step under way, and two for the age of the reading, and for a write that takes its time. */
+    private static final int SPARE_STEPS = 3;
+
+    private record Reading(CompletableFuture<Map<Integer, Long>> counts, long nanos, long wallMicros) {}
+
+    private record Stride(long count, long nanos) {}
+
+    private final Ports ports;
+    private final ProtocolLoop loop;
+    private final ProtocolLimits limits;
+    private final BallotStore ballots;
+    private final Map<Integer, Stride> strides = new HashMap<>();
+    private @Nullable Reading reading;
+    private @Nullable Long lastKnownNanos;
+    private long known;
+
+    public SiteCounts(Ports ports, ProtocolLimits limits, BallotStore ballots) {
+        this.ports = ports;
+        this.loop = ports.loop();
+        this.limits = limits;
+        this.ballots = ballots;
+    }
+
+    /** The counts at one moment, in one cluster. */
+    public record Now(BallotStore.Cluster cluster, Map<Integer, Long> counts) {
+        public long of(int site) {
+            return counts.getOrDefault(site, 0L);
+        }
+
+        Deadline plus(long seconds) {
+            return new Deadline(cluster.ownSite(), of(cluster.ownSite()) + seconds);
+        }
+    }
+
+    /** By a read that began at most a fifth of a step ago. */
+    public CompletableFuture<Now> now() {
+        Reading last = reading;
+        long most = limits.countStep().toNanos() / 5;
+        if (last == null
+                || last.counts.isCompletedExceptionally()
+                || loop.nanos() - last.nanos > most
+                || Math.abs(loop.wallMicros() - last.wallMicros) > most / 1000) {
+            last = new Reading(read(), loop.nanos(), loop.wallMicros());
+            reading = last;
+        }
+        return ballots.cluster().thenCombine(last.counts, Now::new).thenApply(now -> {
+            known = now.of(now.cluster.ownSite());
+            return now;
+        });
+    }
+
+    /** A deadline that this site's count does not reach for at least so long. */
+    public CompletableFuture<Deadline> after(Duration life) {
+        long spare = Safeguard.DEADLINE_HAS_SLACK.holds()
+                ? SPARE_STEPS * limits.countStep().toSeconds()
+                : 0;
+        return now().thenApply(now -> now.plus(life.plusMillis(999).toSeconds() + spare));
+    }
+
+    /** For a new reservation. Plain writes take those too, so it never fails, and does not wait long. */
+    public CompletableFuture<Long> epoch() {
+        Long last = lastKnownNanos;
+        if (last != null && loop.nanos() - last < limits.epochLength().toNanos() / 10) {
+            return completedFuture(epochAt(known));
+        }
+        CompletableFuture<Void> heard = Async.bestEffort(now());
+        loop.after(limits.lately(), () -> heard.complete(null));
+        return heard.thenApply(waited -> {
+            lastKnownNanos = loop.nanos();
+            return epochAt(known);
+        });
+    }
+
+    /** Refuses an epoch that has not begun, as that of an earlier release's reservation would never be closed. */
+    public CompletableFuture<Void> requireBegun(long epoch) {
+        return epoch <= epochAt(known)
+                ? Async.done()
+                : read().thenAcceptBoth(ballots.cluster(), (counts, cluster) -> {
+                    known = counts.getOrDefault(cluster.ownSite(), 0L);
+                    if (epoch > epochAt(known)) {
+                        throw RequestRefused.reservationExpired();
+                    }
+                });
+    }
+
+    private long epochAt(long count) {
+        return count / limits.epochLength().toSeconds() + 1;
+    }
+
+    /** The last epoch that ended one and a half epochs before that count, or 0. */
+    public long closableAt(long count) {
+        return Math.max(0, epochAt(count - 3 * limits.epochLength().toSeconds() / 2) - 1);
+    }
+
+    /**
+     * Takes one step, and gives the new count. While it goes on from its own last step it makes up for the time of the calls, by
+     * at most a tenth of a step in all, or a month's count would be many minutes behind.
+     */
+    public CompletableFuture<Long> advance(int site) {
+        long step = limits.countStep().toNanos();
+        return read().thenCompose(counts -> {
+            long count = counts.getOrDefault(site, 0L);
+            Stride last = strides.get(site);
+            long rest = last != null && last.count == count
+                    ? Math.max(step - step / 10, last.nanos + step - loop.nanos())
+                    : step;
+            Stride next = new Stride(count + limits.countStep().toSeconds(), loop.nanos() + rest);
+            strides.put(site, next);
+            return Async.sleep(loop, Duration.ofNanos(rest))
+                    .thenCompose(rested -> ports.metadata()
+                            .write(COUNTS, List.of(new MetadataRow(Integer.toString(site), next.count, new byte[0]))))
+                    .thenApply(written -> {
+                        reading = null;
+                        return next.count;
+                    });
+        });
+    }
+
+    private CompletableFuture<Map<Integer, Long>> read() {
+        return MetadataReads.all(ports, COUNTS, limits.partitionPageLines())
+                .thenApply(rows ->
+                        rows.stream().collect(Collectors.toMap(it -> Integer.valueOf(it.key()), MetadataRow::stamp)));
+    }
+}

@@ -1,0 +1,129 @@
+package dev.decant.protocol.rounds;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.protocol.port.BallotStore;
+import dev.decant.protocol.row.Amendments.Deadline;
+import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class ChangeTest {
+    private static final Key KEY = Key.of("k");
+    private static final Deadline DEADLINE = new Deadline(1, 500);
+    private static final SiteCounts.Now NOW = countsOf(7, Map.of(1, 400L));
+
+    @Property(seed = "1901")
+    void everyRowThatSitesCanMakeKeepsItsVersionsAndItsBackup(@ForAll Random random) {
+        List<Row> rows = new ArrayList<>(List.of(
+                Row.document(KEY, new Version(5, -3), bytes("{\"a\": 0}")).until(DEADLINE)));
+        for (int i = 0; i < 12; i++) {
+            Row before = rows.get(random.nextInt(rows.size())).merge(rows.get(random.nextInt(rows.size())));
+            Row after = applied(anyChange(random), before, i, random).row().orElseThrow();
+            assertThat(before.merge(after)).isEqualTo(after);
+            rows.addAll(List.of(before, after));
+        }
+        for (Row row : rows) {
+            DocumentVersion version = row.shownVersion();
+            assertThat(DocumentVersion.parse(version.toString())).contains(version);
+            assertThat(row.head().deleted()).isEqualTo(row.baseText().length == 0);
+            for (Row other : rows) {
+                assertThat(version.covers(other.shownVersion())).isEqualTo(row.covers(other));
+                assertThat(Integer.signum(
+                                row.merge(other).shownVersion().toString().compareTo(version.toString())))
+                        .isEqualTo(row.covers(other) ? 0 : 1);
+            }
+            if (!row.isDeletion()) {
+                SavedCell cell = SavedCell.of(row, Optional.of(NOW))
+                        .map(it -> SavedCell.parse(it.toText()))
+                        .orElse(SavedCell.NONE);
+                assertThat(cell.in(NOW).toRow(KEY, version, row.text())).isEqualTo(row);
+            }
+        }
+    }
+
+    @Property(seed = "1902")
+    void onlyWhatAServerPrintsIsAVersionOrACell(@ForAll Random random, @ForAll String noise) {
+        String text = Stream.generate(() -> List.of(
+                                "0".repeat(16), "0".repeat(15) + "a", "f".repeat(16), "0".repeat(15) + "A", "1", noise)
+                        .get(random.nextInt(6)))
+                .limit(random.nextInt(7))
+                .collect(Collectors.joining());
+        DocumentVersion.parse(text)
+                .ifPresent(version ->
+                        assertThat(text).matches("(?!0{16})[0-3][0-9a-f]{31}(([0-9a-f]{16})*(?!0{16})[0-9a-f]{16})?"));
+        assertThatThrownBy(() -> SavedCell.parse(text)).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Example
+    void anotherClusterGivesARestoredDocumentTheTimeThatItHadLeft() {
+        SavedCell cell = SavedCell.of(
+                        Row.document(KEY, new Version(5, 1), bytes("{}")).until(DEADLINE), Optional.of(NOW))
+                .orElseThrow();
+        assertThat(cell.in(countsOf(8, Map.of(0, 9_000L, 1, 9_000L))).deadline())
+                .isEqualTo(new Deadline(0, 9_101));
+    }
+
+    @Example
+    void namesThatWereRemovedCannotGrowARowForEver() {
+        Change.Effect last =
+                new Change.Effect(Ruling.Kind.APPLIED, Optional.of(Row.document(KEY, new Version(5, 1), bytes("{}"))));
+        for (int i = 0; i < 5; i++) {
+            last = applied(
+                    patch(bytes("{\"" + "x".repeat(1_000_000) + i + "\":null}")),
+                    last.row().orElseThrow(),
+                    0,
+                    new Random(i));
+        }
+        assertThat(last.kind()).isEqualTo(Ruling.Kind.TOO_LARGE);
+    }
+
+    private static Change anyChange(Random random) {
+        return switch (random.nextInt(8)) {
+            case 0 ->
+                new Change(
+                        Change.Kind.PUT,
+                        Condition.ALWAYS,
+                        bytes("{\"b\": " + random.nextInt() + "}"),
+                        random.nextBoolean() ? DEADLINE : Deadline.NONE);
+            case 1 -> new Change(Change.Kind.DELETE, Condition.PRESENT, new byte[0], Deadline.NONE);
+            case 2 -> Change.expiry(DEADLINE);
+            default ->
+                patch(bytes("{\"%c\":%s}"
+                        .formatted('a' + random.nextInt(3), random.nextBoolean() ? "null" : random.nextInt())));
+        };
+    }
+
+    private static Change patch(byte[] text) {
+        return new Change(Change.Kind.PATCH, Condition.ALWAYS, text, Deadline.NONE);
+    }
+
+    /** The clock is right, or stuck. */
+    private static Change.Effect applied(Change change, Row row, int site, Random random) {
+        return change.applyTo(
+                KEY,
+                Optional.of(row),
+                new Change.Moment(random.nextInt(2) * random.nextLong(1L << 50), 0, site, random));
+    }
+
+    private static SiteCounts.Now countsOf(long cluster, Map<Integer, Long> counts) {
+        return new SiteCounts.Now(new BallotStore.Cluster(cluster, List.of("east", "west"), 0), counts);
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}

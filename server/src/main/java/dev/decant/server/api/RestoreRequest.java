@@ -1,0 +1,81 @@
+package dev.decant.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.rounds.SavedCell;
+import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.JsonMembers;
+import dev.decant.protocol.row.Key;
+import dev.decant.server.http.Problem;
+import dev.decant.server.json.RawJson;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An entry of a backup, as a batch asks for it to be stored. */
+record RestoreRequest(DocumentVersion version, byte[] document, SavedCell cell) {
+    /** Patches of several sites can together make a document larger than any one of them would. */
+    private static final int MERGED_BYTES = 16 << 20;
+
+    /** Any thread may call it. */
+    static RestoreRequest of(Key key, String version, @Nullable RawJson document, @Nullable RawJson cell) {
+        byte[] text = (cell == null
+                        ? InputValidation.documentIn(document)
+                        : InputValidation.documentIn(document, MERGED_BYTES))
+                .bytes();
+        RestoreRequest request = new RestoreRequest(
+                InputValidation.version(version),
+                text,
+                cell == null
+                        ? SavedCell.NONE
+                        : InputValidation.orInvalid(
+                                "invalid-op", () -> SavedCell.parse(cell.text().orElse(""))));
+        if (cell == null && !request.version.seen().isEmpty()) {
+            throw Problem.invalid("invalid-op", "a patched document needs the cell that an exact scan showed with it");
+        }
+        if (!request.isPlain()) {
+            request.requireJson();
+            InputValidation.orInvalid("invalid-op", () -> request.cell.toRow(key, request.version, text));
+        }
+        return request;
+    }
+
+    /** Servers take the parts of a stored row to be valid. */
+    private void requireJson() {
+        if (!cell.fields().isEmpty()) {
+            InputValidation.document(cell.base(), InputValidation.DOCUMENT_BYTES);
+        }
+        cell.fields().forEach((name, field) -> {
+            SortedMap<String, byte[]> alone = new TreeMap<>(Map.of(name, "0".getBytes(UTF_8)));
+            JsonMembers none = new JsonMembers(JsonMembers.REMOVED);
+            byte[] named =
+                    InputValidation.document(none.with(alone), MERGED_BYTES).bytes();
+            if (!none.changedBy(new JsonMembers(named)).keySet().equals(alone.keySet())
+                    || (field.value().length > 0
+                            && !InputValidation.json(field.value()).isUtf8())) {
+                throw Problem.invalid("invalid-op", "the cell has a field that no patch can have made");
+            }
+        });
+    }
+
+    private boolean isPlain() {
+        return cell.equals(SavedCell.NONE) && version.turn().equals(Amendments.NO_TURN);
+    }
+
+    CompletableFuture<String> store(DocumentWrites writes, TableRef table, Key key) {
+        return (isPlain()
+                        ? writes.documents().restore(table, key, version.root(), document)
+                        : writes.counts()
+                                .now()
+                                .thenCompose(now -> writes.documents()
+                                        .restore(
+                                                table,
+                                                key,
+                                                placed -> cell.in(now).toRow(placed, version, document))))
+                .thenApply(root -> version.toString());
+    }
+}

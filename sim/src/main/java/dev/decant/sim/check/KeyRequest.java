@@ -1,0 +1,122 @@
+package dev.decant.sim.check;
+
+import dev.decant.protocol.rounds.Condition;
+import dev.decant.protocol.row.DocumentVersion;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * One client's request for a key, with all its tries and what they were told. A put's document is {@code {"id":N}}. A patch adds
+ * {@code "pN"} to an object of its site's own, and sets {@code "last"}. So every document tells which writes made it.
+ */
+public final class KeyRequest {
+    public enum Verb {
+        GET,
+        PUT,
+        DELETE,
+        PATCH
+    }
+
+    public enum Status {
+        UNKNOWN,
+        OK,
+        CONDITION_FAILED,
+        NOT_FOUND
+    }
+
+    /** @param version and document are empty where the answer has none */
+    public record Told(Status status, String version, String document) {
+        public static Told of(Status status) {
+            return new Told(status, "", "");
+        }
+
+        @Override
+        public String toString() {
+            return (status + " " + version + " " + document).strip();
+        }
+    }
+
+    /** @param ttl zero for none */
+    public record Wish(Verb verb, Condition condition, Duration ttl) {
+        public static final Wish GET = new Wish(Verb.GET, Condition.ALWAYS, Duration.ZERO);
+    }
+
+    final long id;
+    final int site;
+    final Wish wish;
+    final long began;
+    long ended = Long.MAX_VALUE;
+    Told told = Told.of(Status.UNKNOWN);
+    Optional<DocumentVersion> version = Optional.empty();
+
+    KeyRequest(long id, int site, Wish wish, long beganNanos) {
+        this.id = id;
+        this.site = site;
+        this.wish = wish;
+        this.began = beganNanos;
+    }
+
+    public Wish wish() {
+        return wish;
+    }
+
+    /** Its first answer. */
+    public Told told() {
+        return told;
+    }
+
+    /** The body to send. */
+    public String text() {
+        return switch (wish.verb) {
+            case PUT -> "{\"id\":" + id + "}";
+            case PATCH -> "{\"s%d\":{\"p%d\":1},\"last\":%d}".formatted(site, id, id);
+            case GET, DELETE -> "";
+        };
+    }
+
+    public boolean isPlain() {
+        return wish.verb != Verb.PATCH && wish.condition.equals(Condition.ALWAYS);
+    }
+
+    /** One try has ended. */
+    public void hear(Told answer, long nanos) {
+        if (answer.status == Status.UNKNOWN) {
+            return;
+        }
+        if (told.status == Status.UNKNOWN) {
+            told = answer;
+            ended = nanos;
+            version = answer.status == Status.OK
+                    ? Optional.of(DocumentVersion.parse(answer.version).orElseThrow())
+                    : Optional.empty();
+        } else if (!told.equals(answer)) {
+            throw new Violation("rounds", "another try of %s got %s", this, answer);
+        }
+    }
+
+    boolean is(Verb verb) {
+        return wish.verb == verb;
+    }
+
+    boolean isOk() {
+        return told.status == Status.OK;
+    }
+
+    boolean mayHaveWritten() {
+        return wish.verb != Verb.GET && (isOk() || told.status == Status.UNKNOWN);
+    }
+
+    DocumentVersion shown() {
+        return version.orElseThrow();
+    }
+
+    Optional<DocumentVersion> expected() {
+        return DocumentVersion.parse(wish.condition.version());
+    }
+
+    @Override
+    public String toString() {
+        return "[%s %d in site %d, if %s %s: %s]"
+                .formatted(wish.verb, id, site, wish.condition.kind(), wish.condition.version(), told);
+    }
+}

@@ -1,0 +1,223 @@
+package dev.decant.sim.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.rounds.Change;
+import dev.decant.protocol.rounds.RequestId;
+import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.sim.SimulatedProcess;
+import dev.decant.sim.World;
+import dev.decant.sim.check.KeyRequest.Status;
+import dev.decant.sim.check.KeyRequest.Told;
+import dev.decant.sim.check.KeyRequest.Verb;
+import dev.decant.sim.check.KeyRequest.Wish;
+import dev.decant.sim.nodes.Trio;
+import dev.decant.sim.nodes.Trios;
+import dev.decant.store.format.Group;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Sends conditional writes, patches and documents that expire, for keys of its own, and keeps a {@link RoundHistory} of each. */
+public final class RoundClient {
+    private static final String KEYS_BEGIN = "#";
+    private static final double FASTEST_CLOCK = 1.05;
+
+    private record Name(TableRef table, Key key) {}
+
+    private final InvariantChecker checker;
+    private final World world;
+    private final Map<Name, RoundHistory> histories = new LinkedHashMap<>();
+
+    /** Since when a site may have lost more of a table, or of its ballots, than it can survive. */
+    private final Map<String, Long> excusedSince = new HashMap<>();
+
+    private long allExcusedSince = Long.MAX_VALUE;
+    private long reservations;
+
+    /** A request whose tries may go to any server of its site, at any time. */
+    public interface Tries {
+        CompletableFuture<Told> at(SimulatedProcess<ServerRole> server);
+    }
+
+    RoundClient(InvariantChecker checker, World world) {
+        this.checker = checker;
+        this.world = world;
+        world.nodes().trios().listen(new Trios.Listener() {
+            @Override
+            public void isBeyondTheLimit(Trio trio) {
+                long now = world.timeline().now();
+                allExcusedSince = Group.isCatalog(trio.group()) ? Math.min(allExcusedSince, now) : allExcusedSince;
+                checker.tables().stream()
+                        .filter(it -> checker.excessesOf(it) > 0)
+                        .forEach(it -> excusedSince.putIfAbsent(it, now));
+            }
+        });
+    }
+
+    public static Key key(String name) {
+        return Key.of(KEYS_BEGIN + name);
+    }
+
+    /** The other checks pass over these keys. */
+    public static boolean owns(Key key) {
+        return key.text().startsWith(KEYS_BEGIN);
+    }
+
+    /** One try, without a reservation. */
+    public CompletableFuture<Told> send(SimulatedProcess<ServerRole> server, String table, Key key, Wish wish) {
+        return send(server, nameAt(server, table, key), wish);
+    }
+
+    private CompletableFuture<Told> send(SimulatedProcess<ServerRole> server, Name name, Wish wish) {
+        KeyRequest request = begin(server, name, wish);
+        return ask(server, name, request, role -> {
+            if (wish.verb() == Verb.GET) {
+                return role.documents()
+                        .get(name.table, name.key)
+                        .thenApply(row -> row.map(it ->
+                                        new Told(Status.OK, it.shownVersion().toString(), new String(it.text(), UTF_8)))
+                                .orElse(Told.of(Status.NOT_FOUND)));
+            }
+            return request.isPlain()
+                    ? role.documents().reserve(name.table, name.key, 0).thenCompose(it -> plainly(role, request, it))
+                    : byRound(role, name, request, Optional.empty());
+        });
+    }
+
+    public CompletableFuture<Tries> reserve(SimulatedProcess<ServerRole> server, String table, Key key, Wish wish) {
+        Name name = nameAt(server, table, key);
+        KeyRequest request = begin(server, name, wish);
+        long number = reservations++;
+        return server.ask(first -> first.documents()
+                .reserve(name.table, name.key, 0)
+                .thenCombine(
+                        first.counts().epoch(),
+                        (reservation, epoch) -> other -> ask(
+                                other,
+                                name,
+                                request,
+                                role -> request.isPlain()
+                                        ? plainly(role, request, reservation)
+                                        : byRound(
+                                                role,
+                                                name,
+                                                request,
+                                                Optional.of(new RequestId(epoch, 0, number, 0))))));
+    }
+
+    private static CompletableFuture<Told> plainly(
+            ServerRole role, KeyRequest request, Documents.Reservation reservation) {
+        return deadline(role, request)
+                .thenCompose(deadline -> request.is(Verb.PUT)
+                        ? role.documents().put(reservation, request.text().getBytes(UTF_8), deadline, () -> true)
+                        : role.documents().delete(reservation, () -> true))
+                .thenApply(version -> new Told(Status.OK, version.toString(), ""));
+    }
+
+    private static CompletableFuture<Told> byRound(
+            ServerRole role, Name name, KeyRequest request, Optional<RequestId> id) {
+        Change.Kind kind = Change.Kind.valueOf(request.wish.verb().name());
+        return deadline(role, request)
+                .thenCompose(deadline -> role.rounds()
+                        .write(
+                                name.table,
+                                name.key,
+                                new Change(
+                                        kind,
+                                        request.wish.condition(),
+                                        request.text().getBytes(UTF_8),
+                                        deadline),
+                                id,
+                                () -> true))
+                .thenApply(version -> new Told(Status.OK, version, ""));
+    }
+
+    private static CompletableFuture<Amendments.Deadline> deadline(ServerRole role, KeyRequest request) {
+        return request.wish.ttl().isZero()
+                ? completedFuture(Amendments.Deadline.NONE)
+                : role.counts().after(request.wish.ttl());
+    }
+
+    private CompletableFuture<Told> ask(
+            SimulatedProcess<ServerRole> server,
+            Name name,
+            KeyRequest request,
+            Function<ServerRole, CompletableFuture<Told>> call) {
+        return server.ask(call).exceptionally(RoundClient::toldBy).thenApply(told -> {
+            world.trace()
+                    .note(
+                            server,
+                            () -> "    %s/%s: %s -> %s".formatted(name.table.name(), name.key.text(), request, told));
+            world.check(() -> request.hear(told, world.timeline().now()));
+            return told;
+        });
+    }
+
+    private static Told toldBy(Throwable failure) {
+        String code = Async.cause(failure) instanceof RequestRefused refusal ? refusal.code() : "";
+        return switch (code) {
+            case "condition-failed" -> Told.of(Status.CONDITION_FAILED);
+            case "document-not-found" -> Told.of(Status.NOT_FOUND);
+            // Another try may have taken effect.
+            default -> new Told(Status.UNKNOWN, "", code);
+        };
+    }
+
+    private KeyRequest begin(SimulatedProcess<ServerRole> server, Name name, Wish wish) {
+        return histories
+                .computeIfAbsent(name, first -> new RoundHistory(name.table + "/" + name.key.text(), FASTEST_CLOCK))
+                .begin(server.site(), wish, world.timeline().now() + 1);
+    }
+
+    /** Of the incarnation that the server goes by. */
+    private static Name nameAt(SimulatedProcess<ServerRole> server, String table, Key key) {
+        int[] incarnation = {1};
+        server.role()
+                .forEachCachedView(
+                        (name, view) -> incarnation[0] = name.equals(table) ? view.incarnation() : incarnation[0]);
+        return new Name(TableRef.of(table, incarnation[0]), key);
+    }
+
+    public void check() {
+        histories.forEach((name, history) -> checker.paths()
+                .merge(
+                        "round-answers-checked",
+                        (long) history.check(Math.min(
+                                allExcusedSince, excusedSince.getOrDefault(name.table.name(), Long.MAX_VALUE))),
+                        Long::sum));
+    }
+
+    /** What keeps these servers' sites from showing the same of every key, with no document left to expire. Empty if nothing. */
+    String unsettled(List<SimulatedProcess<ServerRole>> servers) {
+        for (Name name : List.copyOf(histories.keySet())) {
+            Set<Told> answers =
+                    new LinkedHashSet<>(world.await(Async.map(servers, server -> send(server, name, Wish.GET))));
+            if (answers.size() > 1) {
+                return "the sites show " + name + " as " + answers;
+            }
+            Optional<Row> row = world.await(servers.get(0)
+                    .ask(role -> role.documents().get(name.table, name.key))
+                    .exceptionally(gone -> Optional.empty()));
+            if (row.filter(it -> !it.deadline().equals(Amendments.Deadline.NONE))
+                    .isPresent()) {
+                return name + " has not expired, though it has " + row.get().deadline();
+            }
+        }
+        return "";
+    }
+}

@@ -1,0 +1,238 @@
+package dev.decant.sim.check;
+
+import dev.decant.protocol.rounds.Condition;
+import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.Version;
+import dev.decant.sim.check.KeyRequest.Status;
+import dev.decant.sim.check.KeyRequest.Verb;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * What the clients of one key were told, held to the rules of conditions, patches and expiry. It knows nothing but their requests,
+ * so it serves real clusters too. A broken rule is thrown as a {@link Violation}. Its time is quadratic in the requests.
+ */
+public final class RoundHistory {
+    private static final Pattern BASE = Pattern.compile("^\\{\"id\":(\\d+)");
+    private static final Pattern PATCH = Pattern.compile("\"p(\\d+)\":1");
+    private static final Pattern LAST = Pattern.compile("\"last\":(\\d+)");
+
+    private final String name;
+    private final double clockRate;
+    private final List<KeyRequest> all = new ArrayList<>();
+
+    /** @param clockRate how much faster than the history's a monotonic clock may run */
+    public RoundHistory(String name, double clockRate) {
+        this.name = name;
+        this.clockRate = clockRate;
+    }
+
+    public KeyRequest begin(int site, KeyRequest.Wish wish, long nanos) {
+        all.add(new KeyRequest(all.size(), site, wish, nanos));
+        return all.get(all.size() - 1);
+    }
+
+    /** Judges the answers that came before then, and gives their number. */
+    public int check(long untilNanos) {
+        List<KeyRequest> answered =
+                all.stream().filter(it -> it.ended < untilNanos).toList();
+        Map<String, String> documents = new HashMap<>();
+        Map<KeyRequest, List<Version>> bases = new HashMap<>();
+        for (KeyRequest it : answered) {
+            List<KeyRequest> inSite = answered.stream()
+                    .filter(other -> other.site == it.site && other.isOk())
+                    .toList();
+            List<KeyRequest> before =
+                    inSite.stream().filter(other -> other.ended < it.began).toList();
+            if (it.isOk()) {
+                checkOrder(it, before);
+                checkWinner(it, inSite, before);
+                if (it.is(Verb.GET)) {
+                    require(
+                            documents
+                                    .computeIfAbsent(it.told.version(), first -> it.told.document())
+                                    .equals(it.told.document()),
+                            it,
+                            "its version has had another text");
+                    checkContent(it, bases);
+                }
+            } else {
+                checkRefusal(it, before);
+            }
+        }
+        return answered.size();
+    }
+
+    /** Once the sites agree, a read has all that any of them acknowledged before it. */
+    public void checkSettled(KeyRequest read) {
+        List<KeyRequest> before = all.stream()
+                .filter(it -> it.isOk() && !it.is(Verb.GET) && it.ended < read.began)
+                .toList();
+        if (read.isOk()) {
+            checkOrder(read, before);
+        } else {
+            checkAbsence(read, before);
+        }
+    }
+
+    private void checkOrder(KeyRequest it, List<KeyRequest> before) {
+        for (KeyRequest earlier : before) {
+            require(
+                    it.shown().covers(earlier.shown())
+                            && (it.is(Verb.GET) || !it.shown().equals(earlier.shown())),
+                    it,
+                    "it goes back behind %s",
+                    earlier);
+        }
+    }
+
+    /** No write of its site lies between the state that a condition found and the one that it left. */
+    private void checkWinner(KeyRequest it, List<KeyRequest> inSite, List<KeyRequest> before) {
+        List<KeyRequest> replaced = Stream.concat(
+                        before.stream(),
+                        inSite.stream()
+                                .filter(other -> !other.is(Verb.GET)
+                                        && other.id != it.id
+                                        && it.shown().covers(other.shown())))
+                .toList();
+        it.expected()
+                .ifPresent(expected -> replaced.forEach(
+                        other -> require(expected.covers(other.shown()), it, "it has replaced %s unseen", other)));
+        if (it.wish.condition().equals(Condition.ABSENT)) {
+            checkAbsence(it, replaced);
+        } else if (!it.isPlain()) {
+            checkPresence(it, replaced);
+        }
+    }
+
+    private void checkRefusal(KeyRequest it, List<KeyRequest> before) {
+        if (it.expected().isPresent()) {
+            DocumentVersion expected = it.expected().get();
+            boolean wasThere = latest(before)
+                    .filter(last -> !last.is(Verb.DELETE) && last.shown().equals(expected))
+                    .isPresent();
+            require(
+                    !wasThere
+                            || mayHaveExpired(it, expected)
+                            || newerThan(expected, it).findAny().isPresent(),
+                    it,
+                    "nothing can have changed that version");
+        } else if (it.wish.condition().equals(Condition.ABSENT)) {
+            checkPresence(it, before);
+        } else {
+            checkAbsence(it, before);
+        }
+    }
+
+    private void checkAbsence(KeyRequest it, List<KeyRequest> before) {
+        latest(before)
+                .filter(last -> !last.is(Verb.DELETE))
+                .ifPresent(last -> require(
+                        mayHaveExpired(it, last.shown())
+                                || newerThan(last.shown(), it).anyMatch(other -> other.is(Verb.DELETE)),
+                        it,
+                        "it found no document, though nothing can have deleted that of %s",
+                        last));
+    }
+
+    private void checkPresence(KeyRequest it, List<KeyRequest> before) {
+        Optional<KeyRequest> last = latest(before);
+        Stream<KeyRequest> since =
+                last.map(marker -> newerThan(marker.shown(), it)).orElseGet(() -> writesBegunBefore(it));
+        require(
+                last.filter(known -> !known.is(Verb.DELETE)).isPresent() || since.anyMatch(other -> other.is(Verb.PUT)),
+                it,
+                "it found a document that nobody can have put");
+    }
+
+    private void checkContent(KeyRequest read, Map<KeyRequest, List<Version>> bases) {
+        List<KeyRequest> patches = named(PATCH, read);
+        List<KeyRequest> base = named(BASE, read);
+        require(base.size() == 1 && base.get(0).is(Verb.PUT), read, "nobody has put that");
+        for (KeyRequest write : Stream.concat(base.stream(), patches.stream()).toList()) {
+            require(write.mayHaveWritten() && write.began <= read.ended, read, "it shows %s", write);
+            require(
+                    bases.computeIfAbsent(write, first -> baseOf(write.version.orElse(read.shown())))
+                            .equals(baseOf(read.shown())),
+                    read,
+                    "%s has taken effect twice",
+                    write);
+        }
+        for (KeyRequest patch : all) {
+            if (patch.is(Verb.PATCH) && patch.isOk() && baseOf(patch.shown()).equals(baseOf(read.shown()))) {
+                require(
+                        patches.contains(patch) == read.shown().covers(patch.shown()),
+                        read,
+                        "its text and its version disagree on %s",
+                        patch);
+            }
+        }
+        for (KeyRequest last :
+                named(LAST, read).stream().filter(KeyRequest::isOk).toList()) {
+            patches.stream()
+                    .filter(it -> it.isOk() && it.id != last.id)
+                    .forEach(later -> require(
+                            !later.shown().covers(last.shown()),
+                            read,
+                            "%s has lost a field to an earlier patch",
+                            later));
+        }
+    }
+
+    private List<KeyRequest> named(Pattern pattern, KeyRequest read) {
+        return pattern.matcher(read.told.document())
+                .results()
+                .map(found -> Integer.parseInt(found.group(1)))
+                .map(id -> {
+                    require(id < all.size(), read, "nobody has written that");
+                    return all.get(id);
+                })
+                .toList();
+    }
+
+    /** Whether the document of that version, or a later one, was old enough to be gone when the request ended. */
+    private boolean mayHaveExpired(KeyRequest it, DocumentVersion known) {
+        return writesBegunBefore(it)
+                .anyMatch(put -> !put.wish.ttl().isZero()
+                        && (it.ended - put.began) * clockRate >= put.wish.ttl().toNanos()
+                        && (mayBeNewer(put, known)
+                                || put.version.map(RoundHistory::baseOf).equals(Optional.of(baseOf(known)))));
+    }
+
+    private Stream<KeyRequest> newerThan(DocumentVersion known, KeyRequest it) {
+        return writesBegunBefore(it).filter(other -> mayBeNewer(other, known));
+    }
+
+    /** A conditional write keeps the root that it expects. */
+    private static boolean mayBeNewer(KeyRequest write, DocumentVersion known) {
+        return write.told.status() == Status.OK
+                ? !known.covers(write.shown())
+                : write.expected()
+                        .map(it -> it.root().compareTo(known.root()) >= 0)
+                        .orElse(true);
+    }
+
+    private Stream<KeyRequest> writesBegunBefore(KeyRequest it) {
+        return all.stream().filter(other -> other.id != it.id && other.mayHaveWritten() && other.began <= it.ended);
+    }
+
+    private static Optional<KeyRequest> latest(List<KeyRequest> answered) {
+        return answered.stream().max(Comparator.comparing(it -> it.told.version()));
+    }
+
+    private static List<Version> baseOf(DocumentVersion version) {
+        return List.of(version.root(), version.turn());
+    }
+
+    private void require(boolean holds, KeyRequest it, String why, Object... details) {
+        if (!holds) {
+            throw new Violation("rounds", "of %s, %s is wrong: %s", name, it, why.formatted(details));
+        }
+    }
+}

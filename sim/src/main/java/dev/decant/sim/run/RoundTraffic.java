@@ -1,0 +1,99 @@
+package dev.decant.sim.run;
+
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.row.Key;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.SimulatedProcess;
+import dev.decant.sim.check.KeyRequest;
+import dev.decant.sim.check.KeyRequest.Wish;
+import dev.decant.sim.check.KeyWishes;
+import dev.decant.sim.check.RoundClient;
+import dev.decant.sim.check.Violation;
+import dev.decant.sim.machine.SeededRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Clients that read a document, and then race each other to change it, mostly within one site. */
+final class RoundTraffic {
+    /** The last has a prefix, so that its hash depends on its table. */
+    private static final List<Key> KEYS = List.of(RoundClient.key("lasting"), RoundClient.key("p/k-fleeting"));
+
+    private final Deployment deployment;
+    private final RoundClient client;
+    private final SeededRandom random;
+    private final List<String> tables;
+    private final Predicate<String> mayFail;
+    private final long meanGapNanos;
+    private boolean isOver;
+
+    RoundTraffic(Deployment deployment, RoundClient client, List<String> tables, Predicate<String> mayFail) {
+        this.deployment = deployment;
+        this.client = client;
+        this.tables = tables.subList(0, Math.min(2, tables.size()));
+        this.mayFail = mayFail;
+        random = deployment.world().random();
+        meanGapNanos = random.oneOf(400, 1_000, 3_000) * 1_000_000L;
+        isOver = random.chance(0.5);
+    }
+
+    void start() {
+        later(2 * meanGapNanos, () -> {
+            visit(
+                    random.pick(tables),
+                    random.pick(KEYS),
+                    random.chance(0.5) ? 0 : random.pick(deployment.servers()).site());
+            start();
+        });
+    }
+
+    void stop() {
+        isOver = true;
+    }
+
+    private void later(long mostNanos, Runnable task) {
+        deployment.world().timeline().after(random.nextLong(mostNanos), () -> {
+            if (!isOver) {
+                task.run();
+            }
+        });
+    }
+
+    private void visit(String table, Key key, int site) {
+        List<SimulatedProcess<ServerRole>> servers = deployment.serversOf(site);
+        SimulatedProcess<ServerRole> reader = random.pick(servers);
+        if (Traffic.bothersWith(reader, random)) {
+            Duration ttl = key.equals(KEYS.get(0)) ? Duration.ZERO : Duration.ofSeconds(random.oneOf(1, 15));
+            client.send(reader, table, key, Wish.GET).thenAccept(read -> {
+                // A document that is to expire is mostly left alone, or none would.
+                boolean rests = !ttl.isZero() && read.status() == KeyRequest.Status.OK && random.chance(0.9);
+                for (int writers = rests ? 0 : random.oneOf(1, 2, 4); writers > 0; writers--) {
+                    later(
+                            random.oneOf(1, 5, 500) * 1_000_000L,
+                            () -> write(servers, table, key, KeyWishes.after(read, ttl, random), read));
+                }
+            });
+        }
+    }
+
+    private void write(
+            List<SimulatedProcess<ServerRole>> servers, String table, Key key, Wish wish, KeyRequest.Told read) {
+        if (random.chance(0.4)) {
+            client.send(random.pick(servers), table, key, wish)
+                    .thenAccept(told -> deployment.world().check(() -> {
+                        if (told.status() == KeyRequest.Status.UNKNOWN
+                                && read.status() != KeyRequest.Status.UNKNOWN
+                                && !mayFail.test(table)) {
+                            throw new Violation("availability", "%s of %s/%s failed", wish, table, key.text());
+                        }
+                    }));
+            return;
+        }
+        client.reserve(random.pick(servers), table, key, wish).thenAccept(tries -> {
+            for (long spread :
+                    List.of(1_000_000L, 1_000_000_000L, 60_000_000_000L).subList(0, random.oneOf(1, 2, 3))) {
+                later(spread, () -> tries.at(random.pick(servers)));
+            }
+        });
+    }
+}
