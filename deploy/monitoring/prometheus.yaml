@@ -11,6 +11,8 @@ scrape_configs:
         labels: {site: us-east}
   - job_name: decant-storage
     scrape_interval: 15s
+    scheme: https
+    tls_config: {ca_file: /etc/decant/ca.pem}
     static_configs:
       - targets: [10.1.0.1:7080]
         labels: {site: us-east}

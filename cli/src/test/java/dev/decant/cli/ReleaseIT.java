@@ -64,8 +64,8 @@ class ReleaseIT {
 
         assertThat(
                         sh(
-                                "sed -i 's/main: \\[/main: [127.0.0.9, /' trial.yaml; ! decant deploy render trial.yaml --out rendered"))
-                .contains("ring main had other nodes");
+                                "sed -i 's/main: \\[/main: [127.0.0.9, /' trial.yaml; decant deploy render trial.yaml --out rendered"))
+                .contains("decant node add home-main-2 --in home --ring main --address 127.0.0.9:7000");
     }
 
     private void found(String host) throws Exception {

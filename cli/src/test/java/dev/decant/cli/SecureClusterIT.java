@@ -136,14 +136,11 @@ class SecureClusterIT {
     }
 
     @Test
-    void everyPortButThatOfANodesHealthSpeaksOnlyTls() throws IOException {
+    void everyPortSpeaksTls() throws IOException {
         for (ClusterProcess member : cluster.processes()) {
             for (int port : listeningPorts(member.pid())) {
-                if (port != Ring.HTTP_PORT) {
-                    assertThat(namedBy(member.address(), port))
-                            .as("port %d", port)
-                            .isEqualTo("CN=" + member.name());
-                }
+
+                assertThat(namedBy(member.address(), port)).as("port %d", port).isEqualTo("CN=" + member.name());
             }
         }
         String server = cluster.process("us-east-server-1").address();

@@ -38,7 +38,8 @@ final class AddressAssignment {
                 shape.ringOfCatalog(),
                 services,
                 shape.lease(),
-                Optional.empty());
+                Optional.empty(),
+                Topology.Waits.local(shape.replaceAfter()));
     }
 
     private Ring ring(String name) {

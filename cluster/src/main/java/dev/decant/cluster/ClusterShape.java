@@ -1,6 +1,8 @@
 package dev.decant.cluster;
 
 import dev.decant.cluster.faults.LoopbackAddresses;
+import dev.decant.cluster.layout.Topology;
+import dev.decant.server.Config;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,13 @@ public final class ClusterShape {
             converter = ClusterCommand.Signed.class,
             description = "How long a server may trust its cache (default: 10s).")
     private Duration lease = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--replace-after",
+            paramLabel = "DURATION",
+            converter = ClusterCommand.Signed.class,
+            description = "How long a node is down before its replicas are rebuilt elsewhere (default: 15m).")
+    private Duration replaceAfter = Topology.Waits.USUAL.replaceAfter();
 
     /**
      * Halves the storage nodes (journal 0009). Off, since no move
@@ -130,6 +139,15 @@ public final class ClusterShape {
         return this;
     }
 
+    public ClusterShape replaceAfter(Duration silence) {
+        replaceAfter = silence;
+        return this;
+    }
+
+    Duration replaceAfter() {
+        return replaceAfter;
+    }
+
     public ClusterShape sharedRing(boolean shared) {
         sharedRing = shared;
         return this;
@@ -169,6 +187,9 @@ public final class ClusterShape {
                 "--catalog-ring=" + catalogRing,
                 "--secure=" + secure,
                 "--node-heap=" + nodeHeapMiB));
+        if (!replaceAfter.equals(Topology.Waits.USUAL.replaceAfter())) {
+            arguments.add("--replace-after=" + replaceAfter.toMillis() + "ms");
+        }
         if (racks != 1) {
             arguments.add("--racks=" + racks);
         }
@@ -244,6 +265,11 @@ public final class ClusterShape {
         requireWithin(
                 "a site's processes", (storageNodes() + serversAndMovers()) / sites, 1, LoopbackAddresses.MAX_PER_SITE);
         requireWithin("the lease in seconds", lease.toSeconds(), 1, 3600);
+        requireWithin(
+                "--replace-after in seconds",
+                replaceAfter.toSeconds(),
+                Config.LEAST_REPLACE_AFTER.toSeconds(),
+                Integer.MAX_VALUE);
         if (nodeHeapMiB != 0) {
             requireWithin("--node-heap", nodeHeapMiB, 192, 31 * 1024);
         }

@@ -67,7 +67,8 @@ record UpgradeLayout(ClusterFile file, Collection<String> ringNames) {
                         .map(UpgradeLayout::serviceOf)
                         .toList(),
                 Durations.parse(file.lease()),
-                Optional.ofNullable(file.cluster()));
+                Optional.ofNullable(file.cluster()),
+                Topology.Waits.local(Topology.Waits.USUAL.replaceAfter()));
     }
 
     static ServiceProcess serviceOf(ClusterProcess member) {

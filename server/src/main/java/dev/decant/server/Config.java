@@ -39,6 +39,8 @@ public record Config(
         Boolean allowPlaintext,
         StoreConfig store,
         @Nullable JsonNode storage) {
+    public static final Duration LEAST_REPLACE_AFTER = Duration.ofSeconds(5);
+
     static final String ADDRESS = ".+:[0-9]{1,5}";
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,62}";
 
@@ -60,7 +62,7 @@ public record Config(
         require(site != null && sites != null && sites.contains(site), "give the sites, and as site one of them");
         require(store != null, "give the store");
         require(lease.compareTo(Duration.ofSeconds(1)) >= 0, "lease must be at least 1s");
-        require(replaceAfter.compareTo(Duration.ofSeconds(5)) >= 0, "replaceAfter must be at least 5s");
+        require(replaceAfter.compareTo(LEAST_REPLACE_AFTER) >= 0, "replaceAfter must be at least 5s");
         require(listen.matches(ADDRESS), "listen must be HOST:PORT");
         require(
                 bootstrapTokenSha256 == null || bootstrapTokenSha256.matches("[0-9a-fA-F]{64}"),

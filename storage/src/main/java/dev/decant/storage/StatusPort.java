@@ -24,19 +24,23 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Clock;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * A node's {@code /healthz}, {@code /readyz} and {@code /metrics}. Anybody may ask, so it has a thread of its own, few
- * connections, and one answer for each.
+ * connections, and one answer for each. With TLS, only the node's own machine may do without it.
  */
 final class StatusPort implements AutoCloseable {
     private static final int MOST_CONNECTIONS = 128;
@@ -46,13 +50,26 @@ final class StatusPort implements AutoCloseable {
     private final NettyLoop thread = new NettyLoop(Clock.systemUTC());
     private final Supplier<CompletableFuture<String>> waitingFor;
     private final Supplier<String> metrics;
+    private final Optional<SslContext> tls;
+    private final Predicate<Channel> isLocal;
     private final Set<Channel> oldestFirst = new LinkedHashSet<>();
     private CompletableFuture<String> asked = CompletableFuture.completedFuture("");
 
     /** @param waitingFor says why the node is not ready, or gives the empty text */
-    StatusPort(Supplier<CompletableFuture<String>> waitingFor, Supplier<String> metrics) {
+    StatusPort(
+            Supplier<CompletableFuture<String>> waitingFor,
+            Supplier<String> metrics,
+            Optional<SslContext> tls,
+            Predicate<Channel> isLocal) {
         this.waitingFor = waitingFor;
         this.metrics = metrics;
+        this.tls = tls;
+        this.isLocal = isLocal;
+    }
+
+    static boolean isLocal(Channel channel) {
+        var from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+        return from.isLoopbackAddress() || from.equals(((InetSocketAddress) channel.localAddress()).getAddress());
     }
 
     /** Completes with the address that it has bound. */
@@ -81,6 +98,8 @@ final class StatusPort implements AutoCloseable {
         }
         oldestFirst.add(channel);
         channel.closeFuture().addListener(closed -> oldestFirst.remove(channel));
+        tls.ifPresent(it -> channel.pipeline()
+                .addLast(isLocal.test(channel) ? new OptionalSslHandler(it) : it.newHandler(channel.alloc())));
         channel.pipeline().addLast(new HttpServerCodec(), new OneAnswer());
     }
 
@@ -154,9 +173,7 @@ final class StatusPort implements AutoCloseable {
             hasAnswered = true;
             Channel channel = context.channel();
             channel.config().setAutoRead(false);
-            var from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-            var to = ((InetSocketAddress) channel.localAddress()).getAddress();
-            answer(request, from.isLoopbackAddress() || from.equals(to))
+            answer(request, isLocal.test(channel))
                     .exceptionally(failure -> problem(503, "not-ready", "its loop does not answer"))
                     .thenAccept(response -> context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE));
         }

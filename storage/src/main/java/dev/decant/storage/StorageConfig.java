@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the id that {@code decant init} printed, in hex. With it, the node takes no other cluster for its own
  * @param cacheMiB memory outside the heap, for the blocks and the write buffers of all its replicas together
  * @param retired sites from which it takes nothing, whatever its disk remembers
+ * @param stopPatience how long it goes on serving after SIGTERM while stopping would cost some shard its quorum
  */
 public record StorageConfig(
         String name,
@@ -37,7 +38,10 @@ public record StorageConfig(
         Duration lease,
         WireCredentials credentials,
         Integer cacheMiB,
-        List<String> retired) {
+        List<String> retired,
+        Duration stopPatience) {
+    public static final Duration STOP_PATIENCE = Duration.ofMinutes(10);
+
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
     private static final String ADDRESS = ".+:[0-9]{1,5}";
     private static final int LEAST_CACHE_MIB = 32;
@@ -47,6 +51,7 @@ public record StorageConfig(
         seeds = requireNonNullElse(seeds, List.of());
         retired = requireNonNullElse(retired, List.of());
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
+        stopPatience = requireNonNullElse(stopPatience, STOP_PATIENCE);
         cacheMiB = requireNonNullElse(cacheMiB, 256);
         require(name != null && name.matches(NAME), "give a name that matches " + NAME);
         require(site != null && site.matches(NAME), "give a site that matches " + NAME);

@@ -25,6 +25,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,7 @@ final class StorageProcess {
     private final StoreNode node;
     private final WireListener calls;
     private final StatusPort status;
+    private final Systemd systemd = new Systemd();
     private volatile NodeCalls.Report report;
     private boolean isStopping;
 
@@ -75,7 +78,11 @@ final class StorageProcess {
                 .join();
         report = onLoop(node::report).join();
         calls = new WireListener(loop, config.credentials(), node);
-        status = new StatusPort(() -> onLoop(this::waitingFor), meters::scrape);
+        status = new StatusPort(
+                () -> onLoop(this::waitingFor),
+                meters::scrape,
+                config.credentials().forAnyCaller(),
+                StatusPort::isLocal);
         StorageGauges.register(meters, () -> report, disks, workers, budget);
         loop.execute(() -> diskBudget.start(loop));
     }
@@ -94,7 +101,12 @@ final class StorageProcess {
                     .addKeyValue("address", config.address())
                     .addKeyValue("http", config.http())
                     .log("started");
-            LOG.atInfo().addKeyValue("signal", signalled.join()).log("stopping");
+            String signal = signalled.join();
+            CompletableFuture<String> signalledAgain = StopSignal.listen();
+            LOG.atInfo().addKeyValue("signal", signal).log("stopping");
+            if (signal.equals("TERM")) {
+                process.awaitSafeStop(signalledAgain);
+            }
             process.stop();
             LOG.info("stopped");
         }
@@ -106,6 +118,19 @@ final class StorageProcess {
         CompletableFuture.runAsync(node::start, loop).join();
         listen(config.http(), status::listen);
         loop.execute(() -> look(1));
+    }
+
+    private void awaitSafeStop(CompletableFuture<?> orElse) {
+        Set<String> told = new HashSet<>();
+        CompletableFuture<Void> safe = onLoop(() -> node.awaitSafeStop(obstacle -> {
+                    if (told.add(obstacle)) {
+                        LOG.atInfo().addKeyValue("because", obstacle).log("stop-delayed");
+                    }
+                }))
+                .thenCompose(moment -> moment);
+        CompletableFuture.anyOf(safe, orElse)
+                .completeOnTimeout(null, config.stopPatience().toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private void stop() {
@@ -140,6 +165,11 @@ final class StorageProcess {
             LOG.atInfo().addKeyValue("replicas", report.replicas().size()).log("ready");
         } else if (!report.isReady() && looksUnready % LOOKS_BETWEEN_COMPLAINTS == 0) {
             LOG.atInfo().addKeyValue("waitingFor", report.waitingFor()).log("not-ready");
+        }
+        // A node of a cluster that is not founded yet cannot vote before an operator goes on to decant init.
+        if (report.isReady()
+                || (config.cluster() == null && !node.hasCluster() && looksUnready >= LOOKS_BETWEEN_COMPLAINTS)) {
+            systemd.started();
         }
         int next = report.isReady() ? 0 : looksUnready + 1;
         loop.within(LOOK_EVERY, () -> look(next));

@@ -3,14 +3,18 @@ package dev.decant.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.KeyManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,7 +22,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class StatusPortTest {
     private volatile CompletableFuture<String> waitingFor = CompletableFuture.completedFuture("");
-    private final StatusPort port = new StatusPort(() -> waitingFor, () -> "decant_storage_ready 1\n");
+    private final StatusPort port =
+            new StatusPort(() -> waitingFor, () -> "decant_storage_ready 1\n", Optional.empty(), StatusPort::isLocal);
     private final InetSocketAddress address = port.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .join();
 
@@ -58,7 +63,26 @@ class StatusPortTest {
         }
     }
 
+    @Test
+    void withTlsOnlyItsOwnMachineIsAnsweredInPlain() throws Exception {
+        KeyManagerFactory noKeys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        noKeys.init(null, null);
+        Optional<SslContext> tls =
+                Optional.of(SslContextBuilder.forServer(noKeys).build());
+        for (boolean isLocal : List.of(true, false)) {
+            try (StatusPort secure = new StatusPort(() -> waitingFor, () -> "", tls, any -> isLocal)) {
+                InetSocketAddress at = secure.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                        .join();
+                assertThat(ask(at, "GET /readyz HTTP/1.1").contains("HTTP")).isEqualTo(isLocal);
+            }
+        }
+    }
+
     private String ask(String line) throws IOException {
+        return ask(address, line);
+    }
+
+    private static String ask(InetSocketAddress address, String line) throws IOException {
         try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
             socket.getOutputStream().write((line + "\r\nHost: node\r\n\r\n").getBytes(UTF_8));
             return new String(socket.getInputStream().readAllBytes(), UTF_8);

@@ -68,6 +68,12 @@ public record WireCredentials(
                         .clientAuth(ClientAuth.REQUIRE)));
     }
 
+    /** For a port that asks nobody for a certificate. */
+    public Optional<SslContext> forAnyCaller() {
+        return Optional.ofNullable(tls)
+                .map(it -> it.complete(SslContextBuilder.forServer(new File(it.certificate), new File(it.key))));
+    }
+
     private static byte[] sha256(String secret) {
         try {
             return MessageDigest.getInstance("SHA-256").digest(("decant wire " + secret).getBytes(UTF_8));

@@ -61,6 +61,7 @@ public final class DeployCommand {
             result.printf(
                     "  %s goes to %s on that host%n",
                     out.resolve("hosts/HOST"), file.paths().config());
+            writer.advice().forEach(line -> result.println("  " + line));
             if (writer.admitsFirstToken()) {
                 result.printf("  %s is the first operator's token%n", out.resolve("secrets/token"));
             } else {

@@ -2,12 +2,9 @@ package dev.decant.cluster.deploy;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.core.type.TypeReference;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterFile;
 import dev.decant.cluster.ClusterFolder;
-import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.LaunchOptions;
 import dev.decant.cluster.layout.ProcessFiles;
@@ -28,15 +25,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Writes {@code hosts/HOST/} for every host, {@code secrets/}, {@code rings.json} and {@code cluster.json}. */
 final class DeploymentWriter {
     private static final String MAIN = "dev.decant.cli.Decant";
-    private static final String RINGS = "rings.json";
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     private final TopologyFile file;
     private final TopologyFile.Paths paths;
@@ -46,8 +39,7 @@ final class DeploymentWriter {
     private final Path out;
     private final Path revocation;
     private final Optional<EarlierRender> earlier;
-    /** The nodes of each ring that was ever rendered here: one that the topology has dropped may still hold tables. */
-    private final Map<String, List<String>> everyRing;
+    private final NodeNames names;
 
     /** For each host's control script: the name, role and port of its processes. */
     private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
@@ -56,9 +48,15 @@ final class DeploymentWriter {
         requireThisStore(out);
         this.file = file;
         this.paths = file.paths();
-        this.topology = file.topology();
+
         this.out = out.toAbsolutePath().normalize();
-        this.everyRing = requireSameRings();
+        Optional<ClusterFile> listed =
+                Optional.of(out.resolve("cluster.json")).filter(Files::exists).map(ClusterFile::read);
+        this.names = new NodeNames(out, listed);
+        this.topology = file.topology()
+                .withRings(file.topology().rings().stream().map(names::name).toList());
+        listed.ifPresent(this::requireSameCatalogRing);
+        listed.ifPresent(this::requireSameCluster);
         Path secrets = this.out.resolve("secrets");
         this.revocation = secrets.resolve("token-revoked");
         this.earlier = file.upgradeFrom() == null
@@ -119,6 +117,10 @@ final class DeploymentWriter {
         return admitsFirstToken;
     }
 
+    List<String> advice() {
+        return names.advice();
+    }
+
     /** Returns how many hosts there are. */
     int write() throws IOException {
         Path listed = out.resolve("cluster.json");
@@ -126,8 +128,7 @@ final class DeploymentWriter {
             ClusterFolder.delete(out.resolve("hosts"));
         }
         // Before the listing is replaced, which in an earlier release's folder is the only record of a ring.
-        WholeFile.write(
-                out.resolve(RINGS), JSON.writerWithDefaultPrettyPrinter().writeValueAsString(everyRing) + "\n");
+        names.writeTo(out);
         ClusterFile.of(topology, credentials, node -> Path.of(paths.data(), node))
                 .write(listed);
         for (Ring ring : topology.rings()) {
@@ -150,35 +151,6 @@ final class DeploymentWriter {
         return processesByHost.size();
     }
 
-    /**
-     * Before anything is written. Nothing streams to a new node or away from an old one, so a ring with other nodes would
-     * miss rows. Gives the earlier rings and the new ones.
-     */
-    private Map<String, List<String>> requireSameRings() throws IOException {
-        Map<String, List<String>> known = new TreeMap<>();
-        if (Files.exists(out.resolve(RINGS))) {
-            known.putAll(
-                    JSON.readValue(out.resolve(RINGS).toFile(), new TypeReference<Map<String, List<String>>>() {}));
-        }
-        if (Files.exists(out.resolve("cluster.json"))) {
-            ClusterFile earlier = ClusterFile.read(out.resolve("cluster.json"));
-            requireSameCatalogRing(earlier);
-            requireSameCluster(earlier);
-            known.putAll(nodesByRing(earlier));
-        }
-        for (Ring ring : topology.rings()) {
-            List<String> nodes = ring.nodes().stream()
-                    .map(node -> node.name() + "@" + node.address())
-                    .toList();
-            if (!nodes.equals(known.computeIfAbsent(ring.name(), name -> nodes))) {
-                throw new ClusterException(
-                        "ring " + ring.name() + " had other nodes when " + out + " was rendered. Add a new"
-                                + " ring and move its tables there; or, if it never ran, render into a new folder");
-            }
-        }
-        return known;
-    }
-
     private void requireSameCluster(ClusterFile earlier) {
         if (earlier.cluster() != null && !topology.cluster().equals(Optional.of(earlier.cluster()))) {
             throw new ClusterException("%s was rendered with cluster: \"%s\". Keep that in the topology"
@@ -192,14 +164,6 @@ final class DeploymentWriter {
                     + " was rendered, and nothing carries it to another. Keep catalogRing; or, if it never ran,"
                     + " render into a new folder");
         }
-    }
-
-    private static Map<String, List<String>> nodesByRing(ClusterFile listing) {
-        return listing.processes().stream()
-                .filter(member -> member.role() == ClusterProcess.Role.STORAGE)
-                .collect(Collectors.groupingBy(
-                        ClusterProcess::ring,
-                        Collectors.mapping(node -> node.name() + "@" + node.address(), Collectors.toList())));
     }
 
     private void writeNode(Ring ring, Ring.Node node) throws IOException {
@@ -230,6 +194,7 @@ final class DeploymentWriter {
         String unit = new Template("unit.service")
                 .with("name", process)
                 .with("role", role)
+                .with("type", role.equals("storage") ? "notify" : "simple")
                 .with("arguments", Path.of(paths.config(), process, ProcessFiles.ARGUMENTS))
                 .with("data", paths.data())
                 .with("state", paths.state())

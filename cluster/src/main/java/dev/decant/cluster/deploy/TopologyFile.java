@@ -9,6 +9,7 @@ import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.mover.config.Placement.Profile;
+import dev.decant.server.Config;
 import dev.decant.server.StoreConfig;
 import dev.decant.server.json.Json;
 import java.io.IOException;
@@ -27,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.NullUnmarked;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 record TopologyFile(
         String name,
         Duration lease,
+        Duration replaceAfter,
         boolean plaintext,
         @Nullable Boolean firstToken,
         Paths paths,
@@ -142,6 +143,8 @@ record TopologyFile(
                 cluster == null || cluster.matches(StoreConfig.CLUSTER_ID),
                 "cluster must be the 16 digits that decant init printed");
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));
+        replaceAfter = requireNonNullElse(replaceAfter, Topology.Waits.USUAL.replaceAfter());
+        require(replaceAfter.compareTo(Config.LEAST_REPLACE_AFTER) >= 0, "replaceAfter must be at least 5s");
         paths = requireNonNullElse(paths, new Paths(null, null, null, null, null));
         sizes = requireNonNullElse(sizes, Map.of());
         retired = requireNonNullElse(retired, List.of());
@@ -167,6 +170,7 @@ record TopologyFile(
         return new TopologyFile(
                 name,
                 lease,
+                replaceAfter,
                 plaintext,
                 firstToken,
                 paths,
@@ -237,7 +241,8 @@ record TopologyFile(
                 catalogRing,
                 services,
                 lease,
-                Optional.ofNullable(cluster));
+                Optional.ofNullable(cluster),
+                new Topology.Waits(replaceAfter, Topology.Waits.USUAL.stopPatience()));
     }
 
     private List<String> ringNames() {
@@ -252,10 +257,7 @@ record TopologyFile(
             List<String> hosts =
                     HostRanges.expand(requireNonNullElse(parts.rings().get(ring), List.of()));
             require(!hosts.isEmpty() || retired.contains(site), "ring " + ring + " has no host in site " + site);
-            // Callers learn of a node by its address, and check its certificate against that.
-            require(
-                    plaintext || hosts.stream().allMatch(IPAddress::isValidIPv4),
-                    "with TLS, list ring " + ring + " by IP address");
+
             Map<String, String> racks = parts.rackByHost();
             for (int n = 0; n < hosts.size(); n++) {
                 require(

@@ -56,6 +56,9 @@ public record ServiceFiles(
         config.put("sites", topology.sites());
         config.put("lease", topology.lease());
         config.put("listen", service.address() + ":" + service.port());
+        if (service.kind() == ServiceProcess.Kind.MOVER) {
+            config.put("replaceAfter", topology.waits().replaceAfter());
+        }
         if (admitsFirstToken) {
             config.put(FIRST_TOKEN_FIELD, Credentials.sha256(credentials.token()));
         }

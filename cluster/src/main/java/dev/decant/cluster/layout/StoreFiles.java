@@ -42,6 +42,7 @@ public record StoreFiles(Topology topology, Credentials credentials) {
         config.put("retired", topology.retired());
         config.put("data", data.toString());
         config.put("lease", topology.lease());
+        config.put("stopPatience", topology.waits().stopPatience());
         config.put("credentials", credentialsIn(launch.folder()));
         config.put("cacheMiB", size.heapMiB());
         return files.addJson(NODE_CONFIG, config)

@@ -1,5 +1,7 @@
 package dev.decant.cluster.layout;
 
+import dev.decant.mover.config.Limits;
+import dev.decant.storage.StorageConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +28,40 @@ public record Topology(
         List<ServiceProcess> services,
         Duration lease,
 
-        Optional<String> cluster) {
+        Optional<String> cluster,
+        Waits waits) {
+
+    /**
+     * @param replaceAfter how long a node is down before its replicas are rebuilt elsewhere
+     * @param stopPatience how long a node waits for a safe moment to stop
+     */
+    public record Waits(Duration replaceAfter, Duration stopPatience) {
+        public static final Waits USUAL = new Waits(Limits.STANDARD.replaceAfter(), StorageConfig.STOP_PATIENCE);
+
+        /** Nobody is served by a cluster on one machine that takes minutes to stop. */
+        public static Waits local(Duration replaceAfter) {
+            return new Waits(replaceAfter, Duration.ofSeconds(15));
+        }
+    }
+
     public Topology foundedAs(String id) {
         return new Topology(
-                name, sites, retired, rings, placements, coldPlacements, catalogRing, services, lease, Optional.of(id));
+                name,
+                sites,
+                retired,
+                rings,
+                placements,
+                coldPlacements,
+                catalogRing,
+                services,
+                lease,
+                Optional.of(id),
+                waits);
+    }
+
+    public Topology withRings(List<Ring> others) {
+        return new Topology(
+                name, sites, retired, others, placements, coldPlacements, catalogRing, services, lease, cluster, waits);
     }
 
     public List<String> remainingSites() {

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Runs this host's Decant processes without systemd, and sees those that systemd runs. Written by `decant deploy render`.
 #
-#   control start|stop|status|wait|go-on [storage|server|mover|NAME]
+#   control start|stop|stop-now|status|wait|go-on [storage|server|mover|NAME]
 #
+# stop lets a storage node wait up to 10 minutes until its neighbours vote; stop-now does not.
 # status fails unless each process listens; wait waits up to 10 minutes for that.
 # go-on has a storage node that is catching up do without the other sites' nodes that are down: read the runbook first.
 set -euo pipefail
@@ -44,7 +45,7 @@ signal() {
 }
 
 await_end() {
-  for _ in $(seq 1200); do started_here || return 0; sleep 0.1; done
+  for _ in $(seq 7200); do started_here || return 0; sleep 0.1; done
   kill -KILL "$(pid)"
 }
 
@@ -81,9 +82,10 @@ each() {
 case $verb in
   start) each start ;;
   stop) each signal; each await_end ;;
+  stop-now) each signal; sleep 1; each signal; each await_end ;;
   status) each report ;;
   wait) each await_port; each report ;;
   go-on) each go_on ;;
-  *) sed -n '4,7s/^# \?//p' "$0" >&2; exit 2 ;;
+  *) sed -n '4,8s/^# \?//p' "$0" >&2; exit 2 ;;
 esac
 exit $failed

@@ -80,7 +80,6 @@ class FirstTokenTest {
         // As if the topology had been another, or a secret been cut short.
         for (List<String> harm : List.of(
                 List.of("cluster.json", "(catalogRing\" *: *\")", "$1other-", "the catalog was on ring"),
-                List.of("cluster.json", "(\"address\" *: *\")", "$1other-", "had other nodes"),
                 List.of("secrets/generation-0/storage-secret", "\\w", "", "cut short"))) {
             Path file = dir.resolve("out").resolve(harm.get(0));
             String whole = Files.readString(file);

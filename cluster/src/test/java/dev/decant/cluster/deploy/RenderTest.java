@@ -8,9 +8,14 @@ import dev.decant.server.FoundingPlan;
 import dev.decant.server.json.Json;
 import dev.decant.storage.StorageConfig;
 import dev.decant.store.format.NodeRef;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +57,18 @@ class RenderTest {
                 .contains(node.node())
                 .extracting(NodeRef::rack)
                 .containsExactly("left", "left", "right");
+    }
+
+    @Test
+    void aHostsNameIsInItsCertificate() throws Exception {
+        render(TOPOLOGY.replace("10.0.0.", "db"));
+
+        String identity = Files.readString(dir.resolve("out/hosts/db3/home-main-3/identity.pem"));
+        var certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(
+                        new ByteArrayInputStream(identity.substring(identity.indexOf("-----BEGIN CERTIFICATE"))
+                                .getBytes(StandardCharsets.US_ASCII)));
+        assertThat(certificate.getSubjectAlternativeNames()).containsExactly(List.of(2, "db3"));
     }
 
     @Test

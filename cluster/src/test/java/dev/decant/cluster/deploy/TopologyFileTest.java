@@ -47,7 +47,6 @@ class TopologyFileTest {
             catalogRing: main    | catalogRing: other   | exactly the rings [main, other]
             10.2.0.{1..3}        | 10.1.0.{3..5}        | 10.1.0.3 is listed twice
             10.2.0.{1..3}        | 10.2.0.{3..1}        | runs backwards
-            10.2.0.{1..3}        | db{1..3}             | list ring main by IP address
             10.2.0.{1..3}        | ../up                | ../up is not a host name
             main: {heapMiB: 4096}| mian: {heapMiB: 4096}| sizes has mian
             heapMiB: 4096        | heapMiB: 4g          | "sizes.main.heapMiB" must be a whole number

@@ -162,6 +162,11 @@ public final class DirectStore implements AutoCloseable {
         return ask(holder, ReplicaCalls.WRITE, new ReplicaCalls.Write(shard, List.of(row), true));
     }
 
+    /** The same, but no stream takes the document along, so that other replicas can only fetch it from that one. */
+    public Call.Nothing writeBareTo(Holder holder, Shard shard, Row row) {
+        return ask(holder, ReplicaCalls.WRITE, new ReplicaCalls.Write(shard, List.of(row), false));
+    }
+
     public List<Long> groupsOf(String placement) {
         return loop.await(() -> store.directory().groupIdsFor(placement));
     }

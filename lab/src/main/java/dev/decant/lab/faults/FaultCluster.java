@@ -17,7 +17,7 @@ public final class FaultCluster implements AutoCloseable {
     private final ClusterShape shape;
     private final LocalCluster cluster;
     private final Set<String> mayBeDead = ConcurrentHashMap.newKeySet();
-    private final Set<String> switchedOff = new HashSet<>();
+    private final Set<String> switchedOff = ConcurrentHashMap.newKeySet();
     private final Set<Path> mounts = new HashSet<>();
     private final Thread closeOnExit = new Thread(this::dismantle);
 
@@ -41,7 +41,7 @@ public final class FaultCluster implements AutoCloseable {
 
     public List<ClusterProcess> nodes(String site, String ring) {
         return cluster.processes(Role.STORAGE, site).stream()
-                .filter(node -> ring.equals(node.ring()))
+                .filter(node -> ring.equals(node.ring()) && !switchedOff.contains(node.name()))
                 .toList();
     }
 
@@ -60,9 +60,15 @@ public final class FaultCluster implements AutoCloseable {
         switchedOff.add(site);
     }
 
+    /** For good. */
+    public void switchOff(ClusterProcess member) {
+        kill(member);
+        switchedOff.add(member.name());
+    }
+
     private List<ClusterProcess> members() {
         return cluster.processes().stream()
-                .filter(member -> !switchedOff.contains(member.site()))
+                .filter(member -> !switchedOff.contains(member.site()) && !switchedOff.contains(member.name()))
                 .toList();
     }
 

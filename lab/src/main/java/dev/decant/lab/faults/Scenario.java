@@ -7,8 +7,11 @@ import dev.decant.lab.faults.scenario.CredentialChange;
 import dev.decant.lab.faults.scenario.DestinationScenarios;
 import dev.decant.lab.faults.scenario.DiskScenarios;
 import dev.decant.lab.faults.scenario.GhostPromotion;
+import dev.decant.lab.faults.scenario.GivenUpNode;
+import dev.decant.lab.faults.scenario.GrowingRing;
 import dev.decant.lab.faults.scenario.NetworkScenarios;
 import dev.decant.lab.faults.scenario.OrderedReads;
+import dev.decant.lab.faults.scenario.NewMachines;
 import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
@@ -57,6 +60,9 @@ public enum Scenario {
     FLAPPING(ScenarioClusterShape.RINGS, NetworkScenarios::flapping),
     CLOCKS(ScenarioClusterShape.RINGS, NetworkScenarios::clocks),
     ROUNDS(ScenarioClusterShape.REPLICAS, RoundsUnderFaults::run),
+    GROWING_RING(ScenarioClusterShape.RACKS, GrowingRing::run),
+    NEW_MACHINES(ScenarioClusterShape.RACKS, NewMachines::run),
+    GIVEN_UP_NODE(ScenarioClusterShape.RACKS, GivenUpNode::run),
     NEW_CREDENTIALS(ScenarioClusterShape.SECURE, CredentialChange::run),
     OVERLOAD(ScenarioClusterShape.REPLICAS, Overload::run),
     SOAK(ScenarioClusterShape.REPLICAS, Soak::run),

@@ -12,6 +12,8 @@ public enum ScenarioClusterShape {
     RINGS,
     /** One ring of six nodes in each of two sites, so that no node holds every row. */
     WIDE,
+    /** Like {@link #REPLICAS}, on three racks, for scenarios that leave it on other machines. */
+    RACKS,
     /** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
     SECURE,
     /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
@@ -36,6 +38,13 @@ public enum ScenarioClusterShape {
         return switch (this) {
             case REPLICAS, SECURE, LAST_RELEASE ->
                 shape.nodes(3).sharedRing(true).secure(this == SECURE);
+            case RACKS ->
+                shape.sites(2)
+                        .nodes(3)
+                        .racks(3)
+                        .servers(form.of(1, 2))
+                        .movers(form.of(1, 2))
+                        .sharedRing(true);
             case RINGS -> shape.nodes(1).catalogRing(true);
             case SPARE_SITE ->
                 shape.sites(form.of(3, 4))

@@ -49,7 +49,7 @@ public final class NodeChanges {
         });
     }
 
-    /** A node that is listed already stays, and takes replicas again if it was being drained. Without a rack it has the one that it says. */
+    /** A node that is listed already stays, and takes what it lacks of its share, even if it was being drained. Without a rack it has the one that it says. */
     public CompletableFuture<Change> add(NodeRef wanted) {
         return store.sites()
                 .thenAccept(sites -> {
@@ -132,12 +132,12 @@ public final class NodeChanges {
 
     private static Change arrival(SiteSurvey survey, NodeRef node) {
         Standing standing = survey.standings().of(node);
-        if (survey.nodes().contains(node) && standing.stage() == Standing.Stage.SETTLED) {
-            return new Change(node, standing, List.of(), 0);
-        }
+
         SiteSurvey after = survey.with(
                 node, survey.reportOf(node).isPresent() ? Standing.Stage.ARRIVING : Standing.Stage.EXPECTED);
-        return new Change(node, after.standings().of(node), new ReplicaPlanner(after, Set.of()).shareOf(node), 0);
+        List<Succession> share = new ReplicaPlanner(after, Set.of()).shareOf(node);
+        boolean hasIt = share.isEmpty() && survey.nodes().contains(node) && standing.stage() == Standing.Stage.SETTLED;
+        return new Change(node, hasIt ? standing : after.standings().of(node), share, 0);
     }
 
     public CompletableFuture<Change> drain(String name) {

@@ -179,7 +179,7 @@ final class ReplicaPlanner {
 
     /**
      * The least full of the nodes in the best rack. Among those that are about as full, one that has had the group before comes first,
-     * so that a ring which shrinks node by node copies nothing twice.
+     * so that a ring which shrinks node by node copies nothing twice. A node on which the group began may have one replica more.
      *
      * @param isUrgent the replica is missing, and a second one in some rack is better than none
      */
@@ -205,7 +205,8 @@ final class ReplicaPlanner {
                 .min()
                 .orElse(0);
         return apart.stream()
-                .filter(it -> it.fill(group.placement(), (double) group.weight) <= aboutLeast)
+                .filter(it -> it.fill(group.placement(), firstRankOn(it, group.group) == 0 ? 0 : (double) group.weight)
+                        <= aboutLeast)
                 .min(Comparator.<PlannedNode>comparingLong(it -> firstRankOn(it, group.group))
                         .thenComparingDouble(it -> it.fill((double) group.weight)));
     }
@@ -228,14 +229,19 @@ final class ReplicaPlanner {
                         && it.group.rackMates(it.number, to) <= it.group.rackMates(it.number, it.node()))
                 .filter(it ->
                         isWorthwhile(it, to) && to.hasRoom(it.group.bytes, false) && it.group.isOpenTo(it.number, to))
-                .max(Comparator.comparingDouble(it -> gain(it, to)));
+                .max(Comparator.<Seat, Boolean>comparing(it -> evensPlacement(it, to))
+                        .thenComparingDouble(it -> gain(it, to)));
     }
 
     private static boolean isWorthwhile(Seat seat, PlannedNode to) {
-        String placement = seat.group.placement();
         double half = WORTHWHILE * seat.group.weight / 2;
-        return seat.node().fill(placement, -half) > to.fill(placement, half)
-                || (!to.holds(placement) && seat.node().fill(-half) > to.fill(half));
+        return evensPlacement(seat, to)
+                || (!to.holds(seat.group.placement()) && seat.node().fill(-half) > to.fill(half));
+    }
+
+    private static boolean evensPlacement(Seat seat, PlannedNode to) {
+        double half = WORTHWHILE * seat.group.weight / 2;
+        return seat.node().fill(seat.group.placement(), -half) > to.fill(seat.group.placement(), half);
     }
 
     /** How much it takes off the sum of the squares of the disks' fills, each counted by its size. */

@@ -82,6 +82,10 @@ public final class Drive {
         freeBytes = isCrowded ? BYTES / 1000 : BYTES;
     }
 
+    private boolean isCrowded() {
+        return freeBytes < BYTES / 2;
+    }
+
     /** Each sync, and each read that misses the cache, takes up to this much longer. */
     public void setSlow(long nanos) {
         slowNanos = nanos;
@@ -200,6 +204,11 @@ public final class Drive {
                                 Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
                             workers.expectOffTheLoop();
                             found.image.scan(column, from, to, visitor);
+                        }
+
+                        @Override
+                        public boolean crowdsDisk() {
+                            return isCrowded();
                         }
 
                         @Override

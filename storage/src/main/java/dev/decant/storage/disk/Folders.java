@@ -66,6 +66,16 @@ final class Folders {
         }
     }
 
+    static long bytesIn(Path path) throws IOException {
+        long bytes = path.toFile().length();
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            for (String name : names(path)) {
+                bytes += bytesIn(path.resolve(name));
+            }
+        }
+        return bytes;
+    }
+
     static void deleteAll(Path path) throws IOException {
         if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
             for (String name : names(path)) {

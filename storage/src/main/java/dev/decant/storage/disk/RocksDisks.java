@@ -171,12 +171,15 @@ public final class RocksDisks implements Disks, AutoCloseable {
         return inTurn(ASIDE, () -> {
                     Identity identity = Identity.ofReplica(cluster, replica);
                     List<Remains> all = new ArrayList<>();
+                    long asideBytes = Folders.bytesIn(folder.resolve(ASIDE));
+                    boolean isCrowded =
+                            asideBytes + asideBytes / 2 > folder.toFile().getUsableSpace();
                     for (String name : new TreeSet<>(Folders.names(folder.resolve(ASIDE)))) {
                         Path path = folder.resolve(ASIDE).resolve(name);
                         if (name.startsWith(replica + ".")
                                 && CheckedFile.read(path.resolve(Identity.FILE)).stream()
                                         .allMatch(it -> Arrays.equals(it, identity.bytes()))) {
-                            RocksRemains remains = new RocksRemains(path, () -> deleteRemains(path));
+                            RocksRemains remains = new RocksRemains(path, () -> deleteRemains(path), isCrowded);
                             if (remains.mayBelongTo(identity)) {
                                 all.add(remains);
                             }

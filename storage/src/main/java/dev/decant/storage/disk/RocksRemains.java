@@ -26,12 +26,15 @@ final class RocksRemains implements Remains {
     private final List<SortedFile> files = new ArrayList<>();
 
     private final Supplier<CompletableFuture<Void>> delete;
+    private final boolean crowdsDisk;
     private volatile boolean hasMetError;
 
     /** It blocks. */
-    RocksRemains(Path folder, Supplier<CompletableFuture<Void>> delete) throws IOException, RocksDBException {
+    RocksRemains(Path folder, Supplier<CompletableFuture<Void>> delete, boolean crowdsDisk)
+            throws IOException, RocksDBException {
 
         this.delete = delete;
+        this.crowdsDisk = crowdsDisk;
         Path replayed = folder.resolve(REPLAYED);
         Folders.deleteAll(replayed);
         Files.createDirectory(replayed);
@@ -82,6 +85,11 @@ final class RocksRemains implements Remains {
 
     private void metError() {
         hasMetError = true;
+    }
+
+    @Override
+    public boolean crowdsDisk() {
+        return crowdsDisk;
     }
 
     @Override

@@ -70,8 +70,10 @@ public final class Founder {
                             })
                             .thenApply(told -> store.charters().known().orElseThrow());
                 })
-                .thenCompose(charter ->
-                        untilDone(() -> store.directory().recordNodes(nodes)).thenApply(recorded -> charter));
+                .thenCompose(charter -> untilDone(() -> store.nodes()
+                                .expect(nodes)
+                                .thenCompose(noted -> store.directory().recordNodes(nodes)))
+                        .thenApply(recorded -> charter));
     }
 
     /** Gives the ids of a new placement's groups, once all of their replicas vote. */
@@ -113,6 +115,11 @@ public final class Founder {
                                     groups,
                                     CALLS_AT_ONCE,
                                     group -> untilDone(() -> store.directory().offer(group))))
+                            .thenCompose(offered -> Async.bestEffort(store.nodes()
+                                    .favourLargeDisks(holders.stream()
+                                            .map(Holder::node)
+                                            .distinct()
+                                            .toList())))
                             .thenApply(offered -> groups.stream().map(Group::id).toList());
                 }));
     }

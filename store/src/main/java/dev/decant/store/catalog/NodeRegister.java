@@ -2,14 +2,19 @@ package dev.decant.store.catalog;
 
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
 import dev.decant.store.format.Tagged;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -19,6 +24,8 @@ public record NodeRegister(StoreClient store) {
     private static final MetadataPartition LEFTOVERS =
             MetadataPartition.ofSite("leftovers").keptFor(Duration.ofSeconds(30));
     private static final int PAGE_LINES = 1000;
+    private static final int WRITES_AT_ONCE = 32;
+    private static final double CLEARLY_LARGER = 1.2;
 
     public record Standings(Map<String, Standing> byNode) {
         public static final Standings NONE = new Standings(Map.of());
@@ -56,6 +63,54 @@ public record NodeRegister(StoreClient store) {
     /** The standing comes first, or the node would pass for one that has been there from the start. */
     public CompletableFuture<Void> add(NodeRef node, Standing standing) {
         return set(node, standing).thenCompose(written -> store.directory().list(List.of(node)));
+    }
+
+    /** Before these nodes are listed. Those that are new to a ring which their site already has will take their share of it. */
+    CompletableFuture<Void> expect(List<NodeRef> nodes) {
+        return store.directory().nodes().thenCompose(listed -> {
+            Set<String> names = listed.stream().map(NodeRef::name).collect(Collectors.toSet());
+            Set<List<String>> pools = listed.stream().map(NodeRegister::poolOf).collect(Collectors.toSet());
+            return callForShares(nodes.stream()
+                    .filter(it -> !names.contains(it.name()) && pools.contains(poolOf(it)))
+                    .toList());
+        });
+    }
+
+    /** New groups give each node the same number of replicas. Those with larger disks then take more, while that copies nothing. */
+    CompletableFuture<Void> favourLargeDisks(List<NodeRef> nodes) {
+        Map<NodeRef, Long> sizes = new HashMap<>();
+        Map<List<String>, Long> smallest = new HashMap<>();
+        return Async.map(
+                        nodes,
+                        node -> store.quorums()
+                                .peers()
+                                .call(
+                                        node,
+                                        NodeCalls.REPORT,
+                                        Call.NOTHING,
+                                        store.limits().callTimeout())
+                                .thenAccept(report -> smallest.merge(
+                                        poolOf(node),
+                                        sizes.computeIfAbsent(node, it -> report.usedBytes() + report.freeBytes()),
+                                        Math::min)))
+                .thenCompose(asked -> callForShares(nodes.stream()
+                        .filter(it ->
+                                sizes.getOrDefault(it, 0L) > CLEARLY_LARGER * smallest.getOrDefault(poolOf(it), 0L))
+                        .toList()));
+    }
+
+    private CompletableFuture<Void> callForShares(List<NodeRef> nodes) {
+        return Async.forEach(
+                nodes,
+                WRITES_AT_ONCE,
+                node -> standingOf(node)
+                        .thenCompose(it -> it.stage() == Standing.Stage.SETTLED
+                                ? set(node, it.concluded(Standing.Stage.ARRIVING))
+                                : Async.done()));
+    }
+
+    private static List<String> poolOf(NodeRef node) {
+        return List.of(node.site(), node.ring());
     }
 
     public CompletableFuture<Void> set(NodeRef node, Standing standing) {

@@ -185,6 +185,10 @@ public final class StoreNode implements Network.Service {
         return noted.filter(NodeNote::isWhole).isPresent();
     }
 
+    public boolean hasCluster() {
+        return store.charters().known().isPresent();
+    }
+
     /** Those whose disks are open. */
     public List<LocalReplica> replicas() {
         return hosted.values().stream()

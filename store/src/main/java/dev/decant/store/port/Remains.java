@@ -14,6 +14,9 @@ public interface Remains {
     /** Whether it has left out anything for an error of the disk, which may pass, and not for damage. */
     boolean mayHaveMore();
 
+    /** Whether the disk lacks the room to rebuild replicas beside all the folders that it has set aside. */
+    boolean crowdsDisk();
+
     /** For good. */
     CompletableFuture<Void> delete();
 }

@@ -176,9 +176,29 @@ public final class Replica {
                         }
                         Clone clone = new Clone(context, guarded);
                         return clone.findSource()
-                                .thenCompose(source ->
-                                        source.isEmpty() ? run(guarded, state) : copy(guarded, clone, source.get()));
+                                .thenCompose(source -> source.isEmpty()
+                                        ? run(guarded, state)
+                                        : makeRoom(guarded, state, source.get())
+                                                .thenCompose(tried -> copy(guarded, clone, source.get())));
                     });
+        }
+
+        /** A folder that was set aside usually waits until its replica has been rebuilt, but the disk may have no room for both. */
+        CompletableFuture<Void> makeRoom(GuardedDisk guarded, ReplicaState state, Holder voter) {
+            if (Group.isCatalog(state.group())) {
+                return Async.done();
+            }
+            // It is never opened, so it answers nobody, and the disk stays empty.
+            Run idle = new Run(Core.of(context, guarded, state));
+            return Async.bestEffort(idle.remains().thenCompose(all -> {
+                        if (all.stream().noneMatch(it -> it.remains().crowdsDisk())) {
+                            return Async.done();
+                        }
+                        progress = () ->
+                                "catching up: it has no room until it has carried from the folder that it set aside";
+                        return context.copier().emptyRemains(idle, voter);
+                    }))
+                    .thenRun(idle::ended);
         }
 
         CompletableFuture<Void> copy(GuardedDisk guarded, Clone clone, Holder source) {

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import java.util.List;
@@ -14,4 +15,9 @@ public interface ShardCopier {
      * @param isUrgent for a join, which is not paced and goes on during a hold
      */
     CompletableFuture<Void> copy(LocalReplica to, Holder from, List<Shard> shards, boolean isUrgent);
+
+    /** One attempt to carry from the folders that an empty replica has set aside, and to delete them. */
+    default CompletableFuture<Void> emptyRemains(LocalReplica empty, Holder voter) {
+        return Async.done();
+    }
 }

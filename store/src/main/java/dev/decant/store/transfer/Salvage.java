@@ -6,7 +6,10 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.RemainsSnapshot;
 import dev.decant.store.transfer.TransferCalls.Carry;
@@ -38,6 +41,7 @@ final class Salvage {
     /** Those that have yet to be carried from. A new run begins them again. */
     private final List<Folder> folders = new ArrayList<>();
 
+    private final List<ShardRecord> borrowed = new ArrayList<>();
     private boolean hasLooked;
     private boolean isReplaced;
 
@@ -64,6 +68,31 @@ final class Salvage {
 
     void start() {
         rounds.start();
+    }
+
+    /** For a replica that knows no shard yet. It goes by those of a neighbour. */
+    CompletableFuture<Void> once(Holder voter) {
+        boolean[] hasMore = {true};
+        return Async.repeatWhile(
+                        () -> hasMore[0],
+                        () -> bench.quorums()
+                                .peers()
+                                .call(
+                                        voter,
+                                        TransferCalls.INVENTORY,
+                                        new TransferCalls.AskInventory(
+                                                0,
+                                                LogVector.EMPTY,
+                                                borrowed.stream()
+                                                        .map(ShardRecord::shard)
+                                                        .reduce((earlier, later) -> later)),
+                                        bench.limits().callTimeout())
+                                .thenAccept(page -> {
+                                    page.body().shards().forEach(it -> borrowed.add(ShardRecord.unknown(it.shard())));
+                                    hasMore[0] = page.body().hasMore();
+                                }))
+                .thenCompose(listed -> round())
+                .thenCompose(looked -> round());
     }
 
     /** The replica will never vote, and so never knows more than it does now. */
@@ -111,8 +140,8 @@ final class Salvage {
     private CompletableFuture<Void> carryFrom(Folder from) {
         // The folder may have lost a shard's name and kept its rows. A replica that votes has its neighbours' records.
         // One whose disk is full cannot vote until the folder has made room, so the folder's own list then has to do.
-        boolean knowsAllShards = run.voice().voting() || isReplaced;
-        List<Shard> known = from.rows.shardsAmong(run.allShards());
+        boolean knowsAllShards = run.voice().voting() || isReplaced || !borrowed.isEmpty();
+        List<Shard> known = from.rows.shardsAmong(borrowed.isEmpty() ? run.allShards() : borrowed);
         return Async.forEach(
                         known.stream()
                                 .filter(it -> !from.done.contains(it) && !from.unclaimed.contains(it))

@@ -138,6 +138,11 @@ public final class Transfers implements ShardCopier {
         return Async.forEach(shards, COPIES_AT_ONCE, new ShardCopy(benchOf(to), from, pace, to::isOpen)::of);
     }
 
+    @Override
+    public CompletableFuture<Void> emptyRemains(LocalReplica empty, Holder voter) {
+        return new Salvage(benchOf(empty)).once(voter);
+    }
+
     /** What empties the replica's latest run, should it be replaced. */
     public Optional<Leftover> leftoverOf(ReplicaId replica) {
         return Optional.ofNullable(leftovers.get(replica));

@@ -1,0 +1,147 @@
+package dev.decant.mover.nodes;
+
+import static dev.decant.mover.nodes.PaperSite.TB;
+import static dev.decant.store.format.Standing.Stage.ARRIVING;
+import static dev.decant.store.format.Standing.Stage.DRAINING;
+import static dev.decant.store.format.Standing.Stage.SETTLED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.store.format.NodeRef;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplicaPlannerTest {
+    private static final Duration AFTER = Duration.ofMinutes(15);
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 2, 0, true",
+        "3, 2, 0, true",
+        "1, 2, 2, true",
+        "3, 2, 2, true",
+        "1, 2, 2, false",
+        "3, 8, 0, true",
+        "1, 8, 0, false",
+        "1, 4, 0, true"
+    })
+    void aRingGrowsFromThreeNodesToSixAndShrinksBack(int racks, int hotGroups, int coldGroups, boolean isOneByOne) {
+        for (int seed = 0; seed < 40; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            PaperSite site = new PaperSite();
+            site.addNodes(3, racks, 8 * TB, SETTLED);
+            long coldBytes = random.nextInt(3) * TB / 4;
+            IntStream.range(0, hotGroups).forEach(it -> site.addGroup("hot", TB / 2 + random.nextLong(TB / 50)));
+            IntStream.range(0, coldGroups)
+                    .forEach(it -> site.addGroup("cold", coldBytes + random.nextLong(1 + coldBytes / 25)));
+
+            long grown = 0;
+            for (int i = 0; i < (isOneByOne ? 3 : 1); i++) {
+                site.addNodes(isOneByOne ? 1 : 3, racks, 8 * TB, ARRIVING);
+                grown += bytesOf(site.settle());
+            }
+            long least = site.displacedBytes();
+            assertThat(site.unevenness()).as("seed %d", seed).isLessThan(0.15);
+            assertThat(grown / (double) least).as("seed %d", seed).isLessThanOrEqualTo(1.2);
+            assertThat(racks < 3 || site.isOnThreeRacks()).isTrue();
+
+            long shrunk = 0;
+            for (NodeRef node : site.nodes().subList(3, 6)) {
+                site.set(node, DRAINING);
+                shrunk += isOneByOne ? bytesOf(site.settle()) : 0;
+            }
+            assertThat((shrunk + bytesOf(site.settle())) / (double) least)
+                    .as("seed %d", seed)
+                    .isLessThanOrEqualTo(1.2);
+            assertThat(site.displacedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void aRingAtRestCopiesNothingHoweverUneven() {
+        PaperSite site = new PaperSite();
+        site.addNodes(6, 3, 8 * TB, SETTLED);
+        IntStream.range(0, 8).forEach(it -> site.addGroup("hot", it % 2 * TB));
+
+        assertThat(site.settle()).isEmpty();
+    }
+
+    @Test
+    void largerDisksTakeMore() {
+        PaperSite site = ring(6, 3, 24);
+        site.addNodes(3, 3, 16 * TB, ARRIVING);
+
+        site.settle();
+
+        assertThat(site.unevenness()).isLessThan(0.15);
+    }
+
+    @Test
+    void aThirdRackTakesAReplicaOfEveryGroup() {
+        PaperSite site = ring(5, 2, 5);
+        site.addNodes(1, 3, 8 * TB, ARRIVING);
+
+        assertThat(site.settle()).hasSize(5);
+        assertThat(site.isOnThreeRacks()).isTrue();
+    }
+
+    @Test
+    void aDrainWaitsForRoomInItsRackAndARebuildingDoesNot() {
+        PaperSite site = ring(3, 3, 2);
+        site.addNodes(1, 3, TB / 2, SETTLED);
+        NodeRef inAnotherRack = site.addNodes(1, 3, 8 * TB, SETTLED).get(0);
+        site.set(site.nodes().get(0), DRAINING);
+        assertThat(site.settle()).isEmpty();
+
+        site.silence(site.nodes().get(0));
+        assertThat(site.settle("n0")).extracting(Succession::to).containsExactly(inAnotherRack, inAnotherRack);
+    }
+
+    @Test
+    void aSilentNodeIsReplacedAfterItsTimeUnlessMuchOfItsSiteIsSilent() {
+        PaperSite site = ring(150, 3, 100);
+        Silences silences = new Silences();
+        site.nodes().subList(0, 3).forEach(site::silence);
+        assertThat(silences.note(site.survey(), AFTER, AFTER)).isEmpty();
+        assertThat(silences.note(site.survey(), AFTER.minusSeconds(1), AFTER)).isEmpty();
+        assertThat(silences.note(site.survey(), Duration.ofSeconds(1), AFTER))
+                .containsExactlyInAnyOrder("n0", "n1", "n2");
+        assertThat(site.settle("n0", "n1", "n2"))
+                .as("no successor can join beside the dead")
+                .isEmpty();
+
+        site.silence(site.nodes().get(3));
+        assertThat(silences.note(site.survey(), AFTER, AFTER)).isEmpty();
+    }
+
+    @Test
+    void aSiteOf1100NodesAnd2900GroupsGrowsAndLosesNodes() {
+        PaperSite site = ring(1050, 30, 2900);
+        site.addNodes(50, 30, 8 * TB, ARRIVING);
+
+        assertThat(bytesOf(site.settle())).isEqualTo(site.displacedBytes());
+        assertThat(site.unevenness()).isLessThan(0.15);
+
+        site.silence(site.nodes().get(7));
+        assertThat(site.settle("n7"))
+                .extracting(Succession::to)
+                .hasSizeBetween(7, 9)
+                .doesNotHaveDuplicates();
+        assertThat(site.isOnThreeRacks()).isTrue();
+    }
+
+    private static PaperSite ring(int nodes, int racks, int groups) {
+        PaperSite site = new PaperSite();
+        site.addNodes(nodes, racks, 8 * TB, SETTLED);
+        IntStream.range(0, groups).forEach(it -> site.addGroup("hot", TB / 2));
+        return site;
+    }
+
+    private static long bytesOf(List<Succession> moves) {
+        return moves.stream().mapToLong(Succession::bytes).sum();
+    }
+}

@@ -1,0 +1,120 @@
+package dev.decant.sim.nodes;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.Event;
+import dev.decant.sim.World;
+import dev.decant.sim.machine.Machine;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MachinesTest {
+    private record Impatient(Duration replaceAfter) implements Limits {}
+
+    private final StoreWorld store =
+            new StoreWorld(1, SimulatedStore.Shape.of(3, StoreLimits.STANDARD), new Impatient(ofSeconds(30)), "east");
+    private final World world = store.world();
+    private final SimulatedNode first = store.node("east-hot1");
+    private final SimulatedNode second = store.node("east-hot2");
+    private final List<Event> events = new ArrayList<>();
+
+    MachinesTest() {
+        store.create("t", "hot", 2);
+        IntStream.range(0, 8).forEach(it -> store.put("east", "t", "k" + it, Integer.toString(it + 1)));
+        world.listen((machine, event, subject, detail) -> events.add(event));
+    }
+
+    @Test
+    void aDeadNodeIsReplacedUnaskedOnceItsTimeIsUp() {
+        first.die();
+        SimulatedNode spare = addNode();
+        world.runFor(ofSeconds(25));
+        assertThat(spare.node().replicas()).isEmpty();
+
+        world.runFor(ofSeconds(35));
+        second.kill();
+
+        assertThat(store.get("east", "t", "k0")).contains("1");
+        store.end();
+    }
+
+    @Test
+    void aHoldStopsTheCopiesOfAnArrivingNode() {
+        store.ask(role -> role.background().hold(ofMinutes(2)));
+        world.runFor(ofSeconds(2));
+        addNode();
+        world.runFor(ofSeconds(100));
+        assertThat(events).contains(Event.SUCCESSOR_NAMED).doesNotContain(Event.REPLICA_CLONED);
+
+        world.runFor(ofSeconds(30));
+        assertThat(events).contains(Event.REPLICA_CLONED, Event.REPLACED_FOLDER_DELETED);
+    }
+
+    @Test
+    void ofTwoNodesThatAreToldToStopOneWaitsUntilTheOtherIsBack() {
+        CompletableFuture<Void> one = stopOnceSafe(first);
+        CompletableFuture<Void> other = stopOnceSafe(second);
+        world.runFor(ofSeconds(20));
+        assertThat(List.of(one.isDone(), other.isDone())).containsExactlyInAnyOrder(true, false);
+
+        first.restart();
+        second.restart();
+        world.await(CompletableFuture.allOf(one, other));
+
+        assertThat(store.get("east", "t", "k0")).contains("1");
+    }
+
+    @Test
+    void aNodeStopsOnlyOnceItsNeighbourHasTheShardsThatItMissed() {
+        first.machine().setLink(Machine.Link.DEAF);
+        store.create("new", "hot", 1);
+        store.put("east", "new", "k", "9");
+        world.nodes().network().reset(first.self().address());
+        first.machine().setLink(Machine.Link.UP);
+        Shard shard = Shard.allOf(store.ask(role -> role.tables().describe("new"))
+                        .primary()
+                        .orElseThrow())
+                .get(0);
+        Member behind = world.nodes().trios().of(shard.group(), 0).members().stream()
+                .filter(it -> it.node().equals(first))
+                .findFirst()
+                .orElseThrow();
+        assertThat(behind.serves(shard)).isFalse();
+
+        world.await(stopOnceSafe(second));
+
+        assertThat(store.get("east", "new", "k")).contains("9");
+    }
+
+    @Test
+    void aCrowdedNodeDeletesItsDamagedFoldersBeforeItRebuildsThem() {
+        world.runFor(ofSeconds(2));
+        first.drive().setCrowded(true);
+        first.drive().folders().get(0).rot(true);
+        world.runFor(ofSeconds(20));
+
+        assertThat(events)
+                .containsSubsequence(
+                        Event.REPLICA_SET_ASIDE, Event.REMAINS_CARRIED, Event.REPLICA_CLONED, Event.REPLICA_JOINED);
+        store.end();
+    }
+
+    private CompletableFuture<Void> stopOnceSafe(SimulatedNode node) {
+        return node.node().awaitSafeStop(obstacle -> {}).thenRun(node::kill);
+    }
+
+    private SimulatedNode addNode() {
+        SimulatedNode node = world.nodes().addNode("east", "hot");
+        store.ask(role -> role.nodes().add(node.self()).thenCompose(role.nodes()::order));
+        return node;
+    }
+}
