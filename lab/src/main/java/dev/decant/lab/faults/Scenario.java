@@ -10,8 +10,8 @@ import dev.decant.lab.faults.scenario.GhostPromotion;
 import dev.decant.lab.faults.scenario.GivenUpNode;
 import dev.decant.lab.faults.scenario.GrowingRing;
 import dev.decant.lab.faults.scenario.NetworkScenarios;
-import dev.decant.lab.faults.scenario.OrderedReads;
 import dev.decant.lab.faults.scenario.NewMachines;
+import dev.decant.lab.faults.scenario.OrderedReads;
 import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
@@ -80,12 +80,13 @@ public enum Scenario {
 
     /**
      * The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them
-     * out. So it does new credentials, which restart a cluster of their own three times.
+     * out. So it does new credentials, which restart a cluster of their own three times, and the growing ring, which needs much data.
      */
     public static List<Scenario> all(ScenarioLength form) {
         return List.of(values()).stream()
                 .filter(each -> form == ScenarioLength.LONG
                         || (each != NEW_CREDENTIALS
+                                && each != GROWING_RING
                                 && each != LONG_LAG
                                 && each != SOAK
                                 && each != SOAK_RINGS

@@ -70,13 +70,14 @@ public final class DeadMachines {
         List<Holder> successors = new ReplicaPlanner(survey, Set.of())
                 .next().stream()
                         .filter(Succession::isByWord)
-                        .map(it -> it.successor(store))
+                        .map(it -> it.named(store))
                         .toList();
         SiteSurvey after = survey;
         if (survey.groups().stream()
                 .filter(it -> after.voters(it) < it.quorum())
                 .map(group -> group.merge(successors.stream()
                         .filter(it -> it.id().group() == group.id())
+                        .map(Holder::admit)
                         .toList()))
                 .anyMatch(group -> found.nodes.stream()
                         .flatMap(it -> after.holdersOn(it, group))
@@ -87,11 +88,28 @@ public final class DeadMachines {
                             "nowhere-to-go",
                             "the catalog's replicas have nowhere to go: start an empty node of its ring for each dead one, and name them as spares"));
         }
-        // All at once, as each needs a quorum of the seats to note it.
-        store.charters().learnHolders(successors);
-        return Async.map(successors, it -> Succession.record(store, it))
+        return recordAll(successors)
+                .thenCompose(named -> recordAll(successors.stream()
+                        .filter(it -> isStillAwaited(it, found))
+                        .map(Holder::admit)
+                        .toList()))
                 .thenApply(recorded ->
                         successors.stream().map(Holder::node).distinct().toList());
+    }
+
+    /** Recording has told this process all that the nodes know, such as that another operator has been quicker. */
+    private boolean isStillAwaited(Holder successor, Finding found) {
+        Group group =
+                store.charters().known().orElseThrow().catalog(successor.id().group());
+        return group.latestIn(successor.site()).contains(successor)
+                && group.candidatesIn(successor.site()).stream()
+                        .anyMatch(it -> it.seat() == successor.seat() && found.nodes.contains(it.node()));
+    }
+
+    /** All at once, as each needs a quorum of the seats to note it. */
+    private CompletableFuture<?> recordAll(List<Holder> successors) {
+        store.charters().learnHolders(successors);
+        return Async.map(successors, it -> Succession.record(store, it));
     }
 
     /**

@@ -14,16 +14,20 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param from its seat's latest holder
  * @param bytes about how many are copied
- * @param isByWord whether an operator's word admits the successor at once
+ * @param isByWord whether an operator's word admits the successor before it has joined
  */
 public record Succession(Holder from, NodeRef to, long bytes, boolean isByWord) {
 
-    /** The word may be about a successor that is named already. */
+    /** The word admits only a successor that is named already. Otherwise one that lands late would end the vote of a living holder. */
     Holder successor(StoreClient store) {
-        Holder named = from.node().name().equals(to.name())
+        Holder named = named(store);
+        return isByWord && named.equals(from) ? named.admit() : named;
+    }
+
+    Holder named(StoreClient store) {
+        return from.node().name().equals(to.name())
                 ? from
                 : from.successorOn(to, store.loop().random().nextInt());
-        return isByWord ? named.admit() : named;
     }
 
     static CompletableFuture<Void> record(StoreClient store, Holder successor) {

@@ -86,6 +86,17 @@ public final class Leftover {
 
     private CompletableFuture<Boolean> carry(State own, List<MarkReader.Mark> quorum) {
         Shard shard = own.shard.shard();
+        TransferCalls.Carry carry = new TransferCalls.Carry(shard, List.of(shard), false, WorkPriority.REPAIR, 0);
+        if (Group.isCatalog(shard.group())) {
+            // The catalog forgets its erasures, so a comparison would bring back rows that the others once had.
+            LogVector since = quorum.stream()
+                    .map(MarkReader.Mark::vector)
+                    .reduce(LogVector::lower)
+                    .orElseThrow();
+            return bench.withSnapshot(
+                            snapshot -> new Handover(bench, snapshot, carry, shard, run::isOpen).loggedBeyond(since))
+                    .thenApply(handed -> true);
+        }
         if (own.shard.state().isSealed()) {
             return isEmpty(shard);
         }
@@ -93,9 +104,7 @@ public final class Leftover {
             return run.seal(shard).thenApply(closed -> false);
         }
         if (quorum.stream().allMatch(MarkReader.Mark::isFilled)) {
-            return carrier.carry(
-                            new TransferCalls.Carry(shard, List.of(shard), false, WorkPriority.REPAIR, 0), run::isOpen)
-                    .thenApply(outcome -> true);
+            return carrier.carry(carry, run::isOpen).thenApply(outcome -> true);
         }
         // Nothing rests on the pieces of a fill that has not ended. A whole copy waits until the site has one again.
         return own.shard.state() == ShardState.UNFILLED
