@@ -93,9 +93,14 @@ public final class StoreAdmin implements AutoCloseable {
         DeadMachines machines = new DeadMachines(store);
         List<NodeRef> givenUp = new ArrayList<>();
         for (boolean isLast = false; !isLast; ) {
-            DeadMachines.Finding found = loop.await(() -> patiently(machines::find, loop.nanos()));
-            if (found.nodes().isEmpty() || !isAgreed.test(found)) {
+            DeadMachines.Finding shown = loop.await(() -> patiently(machines::find, loop.nanos()));
+            if (shown.nodes().isEmpty() || !isAgreed.test(shown)) {
                 break;
+            }
+            // The answer may have taken long.
+            DeadMachines.Finding found = loop.await(() -> patiently(machines::find, loop.nanos()));
+            if (!found.nodes().equals(shown.nodes())) {
+                continue;
             }
             isLast = !found.isOfCatalog();
             List<NodeRef> spares = isLast ? List.of() : loop.await(() -> machines.replaceInCatalog(found));

@@ -1,6 +1,7 @@
 package dev.decant.mover.nodes;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.catalog.StoreClient;
@@ -63,6 +64,20 @@ public final class DeadMachines {
 
     /** For a finding about the catalog. Its replicas go to seeds that answer, which are the result. */
     public CompletableFuture<List<NodeRef>> replaceInCatalog(Finding found) {
+        return Async.map(
+                        found.survey.nodes().stream()
+                                .filter(it -> !found.survey.isDown(it))
+                                .toList(),
+                        it -> store.catalogHolders().exchange(it, false))
+                .thenCompose(heard -> {
+                    if (!store.charters().known().orElseThrow().catalogs().containsAll(found.survey.groups())) {
+                        throw new Unavailable("the catalog's replicas have changed machines meanwhile: look again");
+                    }
+                    return replace(found);
+                });
+    }
+
+    private CompletableFuture<List<NodeRef>> replace(Finding found) {
         SiteSurvey survey = found.survey;
         for (NodeRef node : found.nodes) {
             survey = survey.with(node, Standing.Stage.GIVEN_UP);
