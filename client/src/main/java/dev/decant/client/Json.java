@@ -142,8 +142,20 @@ final class Json {
             return escapeLoneSurrogates(text.toString());
         }
 
+        private static boolean hasSurrogate(String json) {
+            for (int i = 0; i < json.length(); i++) {
+                if (Character.isSurrogate(json.charAt(i))) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
         /** JSON may spell half a surrogate pair as an escape, and only as an escape can it be written out again. */
         private static String escapeLoneSurrogates(String json) {
+            if (!hasSurrogate(json)) {
+                return json;
+            }
             var escaped = new StringBuilder(json.length());
             json.codePoints().forEach(c -> {
                 if (Character.getType(c) == Character.SURROGATE) {

@@ -43,6 +43,9 @@ final class FeedRead {
 
     private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(500);
 
+    /** It then asks whether it is still wanted. */
+    private static final Duration LONGEST_SLEEP = Duration.ofSeconds(1);
+
     record Parts(ProtocolLoop loop, GroupLogs logs, ChangeReader changes, FeedStore store, ConcurrencyLimiter turns) {}
 
     private static final class Cursor {
@@ -201,7 +204,7 @@ final class FeedRead {
     private CompletableFuture<Void> awaitEntries() {
         CompletableFuture<Void> next = new CompletableFuture<>();
         woken = next;
-        parts.loop.after(Duration.ofNanos(nanosLeft()), () -> next.complete(null));
+        parts.loop.after(Duration.ofNanos(Math.min(nanosLeft(), LONGEST_SLEEP.toNanos())), () -> next.complete(null));
         cursors.stream().filter(it -> !it.isWatched).forEach(this::watch);
         return CompletableFuture.allOf(next, Async.sleep(parts.loop, REST));
     }

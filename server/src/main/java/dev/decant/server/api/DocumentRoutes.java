@@ -73,7 +73,7 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
                             key,
                             InputValidation.version(atLeast.get()),
                             InputValidation.waitOf(call, InputValidation.USUAL_WAIT),
-                            call.caller()::isConnected)
+                            call::mayGoOnWaiting)
                     .thenCompose(row -> call.confirmToken().thenApply(stillValid -> row));
         }
         if (call.query("wait").isPresent()) {

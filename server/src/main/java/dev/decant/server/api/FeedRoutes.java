@@ -96,8 +96,7 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements Rou
         return feeds.find(nameIn(call))
                 .thenCompose(feed -> {
                     String scope = feed.scopeFor(call.grant().prefix()).orElseThrow(() -> forbidden(call));
-                    return feeds.read(
-                            feed, new FeedQuery(scope, segment, segments, limit, wait), call.caller()::isConnected);
+                    return feeds.read(feed, new FeedQuery(scope, segment, segments, limit, wait), call::mayGoOnWaiting);
                 })
                 .thenCompose(page -> call.confirmToken()
                         .thenCompose(stillValid -> new SignedAcks(secrets, nameIn(call)).seal(page.ack()))

@@ -119,6 +119,11 @@ public final class ApiCall {
         }
     }
 
+    /** For a call that waits for a write. A server that is stopping answers it early, so that no restart fails it. */
+    public boolean mayGoOnWaiting() {
+        return !exchange.isStopping() && caller().isConnected();
+    }
+
     public Caller caller() {
         return exchange.caller();
     }

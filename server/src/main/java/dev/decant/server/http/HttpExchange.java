@@ -2,7 +2,9 @@ package dev.decant.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.protocol.documents.NotYet;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -223,6 +225,10 @@ final class HttpExchange {
         listener.countOp(status);
     }
 
+    boolean isStopping() {
+        return listener.isDraining();
+    }
+
     Authorizer authorizer() {
         return listener.authorizer();
     }
@@ -242,7 +248,7 @@ final class HttpExchange {
     /** The log gets the route's pattern, never the path or a header, so tokens stay out of it. */
     Problem problemOf(Throwable failure) {
         Problem problem = Problem.of(failure);
-        if (problem.status() < 500) {
+        if (problem.status() < 500 || Async.cause(failure) instanceof NotYet) {
             return problem;
         }
         if (grant != null || listener.mayLogAStranger()) {

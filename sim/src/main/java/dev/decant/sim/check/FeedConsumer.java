@@ -49,6 +49,9 @@ public final class FeedConsumer {
     /** By table. Empty while there is no feed. */
     private final Map<String, History.Start> createdAt = new TreeMap<>();
 
+    /** Of the present feed alone. It owes all that has become of these keys since, also by patches and expiries. */
+    private final Map<Place, Row> lastChanges = new HashMap<>();
+
     private long id;
 
     public FeedConsumer(InvariantChecker checker, int site, String prefix, List<String> tables) {
@@ -67,6 +70,7 @@ public final class FeedConsumer {
         return anyServer().ask(role -> role.feeds().create(NAME, prefix)).thenAccept(feed -> {
             if (!hasFeed()) {
                 id = feed.id();
+                lastChanges.clear();
                 createdAt.putAll(now());
             }
         });
@@ -85,6 +89,11 @@ public final class FeedConsumer {
                         refused(refusal);
                     } else if (failure == null) {
                         page.changes().forEach(change -> take(change, began));
+                        if (page.ack().feed() == id) {
+                            page.changes()
+                                    .forEach(it -> lastChanges.merge(
+                                            new Place(it.table(), it.row().key()), it.row(), Row::merge));
+                        }
                         if (page.isCaughtUp() && segments == 1 && page.ack().feed() == id) {
                             since.forEach((table, start) ->
                                     expectAcknowledged(table, start, requireNonNull(began.get(table))));
@@ -129,11 +138,15 @@ public final class FeedConsumer {
                 .ifPresent(primary -> {
                     Set<Version> recent = checker.history(table).versionsSince(since);
                     for (Row row : world.backend().visible(site, primary)) {
+                        Place place = new Place(
+                                TableRef.of(table, checker.ownerOf(primary).incarnation()), row.key());
                         if (recent.contains(row.version())) {
+                            expect(place, row.version());
+                        } else if (lastChanges.containsKey(place)) {
                             expect(
-                                    TableRef.of(table, checker.ownerOf(primary).incarnation()),
-                                    row.key(),
-                                    row.version());
+                                    lastChanges.get(place).shownVersion().covers(row.shownVersion()),
+                                    place,
+                                    row.shownVersion());
                         }
                     }
                 }));
@@ -171,13 +184,17 @@ public final class FeedConsumer {
         History history = checker.history(table);
         int incarnation = history.lastingIncarnation();
         history.acknowledgedBetween(since, until, incarnation)
-                .forEach((key, version) -> expect(TableRef.of(table, incarnation), key, version));
+                .forEach((key, version) -> expect(new Place(TableRef.of(table, incarnation), key), version));
+    }
+
+    private void expect(Place place, Version version) {
+        expect(reported.getOrDefault(place, VersionFloors.NOTHING).compareTo(version) >= 0, place, version);
     }
 
     /** Where more disks were lost than a group survives, their logs have gone too. */
-    private void expect(TableRef table, Key key, Version version) {
-        Version got = reported.getOrDefault(new Place(table, key), VersionFloors.NOTHING);
-        if (got.compareTo(version) >= 0) {
+    private void expect(boolean isReported, Place place, Object version) {
+        TableRef table = place.table;
+        if (isReported) {
             checker.paths().merge(FEED_CHECKED, 1L, Long::sum);
         } else if (checker.excessesOf(table.name()) == 0 && !world.backend().isAbandoned(site)) {
             throw new Violation(
@@ -185,7 +202,7 @@ public final class FeedConsumer {
                     "the feed of %s has caught up without reporting %s/%s at %s",
                     world.sites().get(site),
                     table.name(),
-                    key.text(),
+                    place.key.text(),
                     version);
         }
     }
