@@ -6,6 +6,7 @@ import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
 import java.util.List;
@@ -51,21 +52,36 @@ final class Surveyor {
                 .nodes(source)
                 .thenApply(
                         all -> all.stream().filter(it -> it.site().equals(site)).toList())
-                .thenCompose(nodes -> store.nodes()
+                .thenCompose(listed -> store.nodes()
                         .standings()
-                        .thenCompose(standings -> groupsIn(site, source)
-                                .thenCompose(groups -> ask.apply(nodes.stream()
-                                                .filter(it -> standings.of(it).stage() != Standing.Stage.GONE)
-                                                .toList())
-                                        .thenCompose(heard -> reports.readDoubtful(groups, site::equals, heard)
-                                                .thenApply(read -> new SiteSurvey(
-                                                        site,
-                                                        nodes,
-                                                        standings,
-                                                        heard,
-                                                        groups.stream()
-                                                                .map(store.directory()::remember)
-                                                                .toList()))))));
+                        .thenCompose(standings -> groupsIn(site, source).thenCompose(groups -> {
+                            List<NodeRef> nodes = withHolders(listed, groups, site);
+                            return ask.apply(nodes.stream()
+                                            .filter(it -> standings.of(it).stage() != Standing.Stage.GONE)
+                                            .toList())
+                                    .thenCompose(heard -> reports.readDoubtful(groups, site::equals, heard)
+                                            .thenApply(read -> groups.stream()
+                                                    .map(store.directory()::remember)
+                                                    .toList())
+                                            .thenCompose(now -> withHolders(nodes, now, site)
+                                                                    .size()
+                                                            > nodes.size()
+                                                    ? survey(site, source, ask)
+                                                    : CompletableFuture.completedFuture(
+                                                            new SiteSurvey(site, nodes, standings, heard, now))));
+                        })));
+    }
+
+    /** A spare may hold the catalog before that can list it. It would pass for silent if it were not asked. */
+    private static List<NodeRef> withHolders(List<NodeRef> nodes, List<Group> groups, String site) {
+        Map<String, NodeRef> all = new TreeMap<>();
+        Stream.concat(
+                        nodes.stream(),
+                        groups.stream()
+                                .flatMap(it -> it.candidatesIn(site).stream())
+                                .map(Holder::node))
+                .forEach(it -> all.putIfAbsent(it.name(), it));
+        return List.copyOf(all.values());
     }
 
     private CompletableFuture<List<Group>> groupsIn(String site, MetadataReads.Source source) {
