@@ -26,6 +26,9 @@
       <includes>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
+        <include>server/src/main/resources/pages/openapi.yaml</include>
+        <include>client/typescript/sample.ts</include>
         <include>docs/**</include>
         <include>deploy/**</include>
       </includes>

@@ -56,7 +56,7 @@ public final class BatchSweep {
     /** Also one that is not promoted here, as another site may be promoting it. */
     CompletableFuture<Void> rollBack(MoveCommands.Started line, String by) {
         MoveStatus move = line.move();
-        if (!isLatest(line) && !isUndone(line)) {
+        if (!stands(line) && !isUndone(line)) {
             return skip(move.table(), "it has been moved again since");
         }
         return isUndone(line) && line.latest().step().isAtLeast(Step.PROMOTED)
@@ -72,8 +72,9 @@ public final class BatchSweep {
                 : moves.expire(move.table(), move.id()).thenAccept(this::note);
     }
 
-    private static boolean isLatest(MoveCommands.Started line) {
-        return line.latest().id().equals(line.move().id());
+    /** Also if a later move has been cancelled. */
+    private static boolean stands(MoveCommands.Started line) {
+        return line.latest().order().targets(line.move().to());
     }
 
     private static boolean isUndone(MoveCommands.Started line) {

@@ -265,13 +265,16 @@ class BatchTest {
     }
 
     @Test
+    @Tag("slow")
     void aRollbackFromAnotherSiteTakesBackAllButWhatHasMovedAgainOrExpired() {
         start(1);
         apply(EAST, allToCold().replace("retain=0s", "retain=1h"));
         await(() -> status(WEST).state() == State.DONE);
         String expired = table("t1").move().orElseThrow().id();
         ask(EAST, server -> server.moves().expire("t1", expired));
-        apply(EAST, "batch later\nt0 shards=2 retain=0s");
+        apply(EAST, "batch later\nt0 shards=2 retain=0s\nt4 shards=2 hold=true");
+        world.runFor(Duration.ofSeconds(10));
+        ask(EAST, server -> server.batches().cancel("later"));
         world.runFor(Duration.ofSeconds(30));
         fill("t2", 5);
 
