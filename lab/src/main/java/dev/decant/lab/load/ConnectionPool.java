@@ -4,12 +4,12 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.pool.AbstractChannelPoolHandler;
-import io.netty.channel.pool.FixedChannelPool;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -25,10 +25,13 @@ import io.netty.util.concurrent.Future;
 import java.net.URI;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -36,7 +39,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
-/** One event loop's connections to one server. Only that loop may use it. */
+/** One event loop's connections to one server. Only that loop may use it. Netty's own pool passes over closed connections by recursion, and after a burst there are thousands. */
 final class ConnectionPool {
     /** Long, so that what a server says on waking from a pause is heard and checked. */
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -46,25 +49,44 @@ final class ConnectionPool {
 
     private static final int CONNECT_MILLIS = 2_000;
 
-    private final FixedChannelPool pool;
+    private record Exchange(FullHttpRequest request, Consumer<HttpAnswer> answered, Consumer<Throwable> unsent) {}
+
+    /** Reports name a failure by its class. */
+    private static final class TooManyWaiting extends Exception {
+        private static final long serialVersionUID = 1;
+
+        TooManyWaiting() {
+            super("too many requests wait for a connection", null, false, false);
+        }
+    }
+
+    private final Bootstrap dialer;
+    private final int mostConnections;
+    private final int mostWaiting;
     private final Set<Connection> open = new HashSet<>();
 
-    ConnectionPool(EventLoop loop, URI url, Optional<SslContext> tls, int connections, int waiting) {
+    /** The last used is used first, so that those of a burst fall idle. */
+    private final Deque<Connection> idle = new ArrayDeque<>();
+
+    private final Queue<Exchange> waiting = new ArrayDeque<>();
+
+    ConnectionPool(EventLoop loop, URI url, Optional<SslContext> tls, int mostConnections, int mostWaiting) {
+        this.mostConnections = mostConnections;
+        this.mostWaiting = mostWaiting;
         int port = url.getPort() >= 0 ? url.getPort() : tls.isPresent() ? 443 : 80;
-        Bootstrap dialer = new Bootstrap()
+        dialer = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        tls.ifPresent(it -> channel.pipeline()
+                                .addLast(checkingTheName(it.newHandler(channel.alloc(), url.getHost(), port))));
+                        channel.pipeline().addLast(new HttpClientCodec(4096, 8192, 1 << 16));
+                    }
+                })
                 .remoteAddress(url.getHost(), port);
-        AbstractChannelPoolHandler setUp = new AbstractChannelPoolHandler() {
-            @Override
-            public void channelCreated(Channel channel) {
-                tls.ifPresent(it -> channel.pipeline()
-                        .addLast(checkingTheName(it.newHandler(channel.alloc(), url.getHost(), port))));
-                channel.pipeline().addLast(new HttpClientCodec(4096, 8192, 1 << 16), new Connection(channel));
-            }
-        };
-        pool = new FixedChannelPool(dialer, setUp, connections, waiting);
         loop.scheduleWithFixedDelay(() -> List.copyOf(open).forEach(Connection::look), 1, 1, TimeUnit.SECONDS);
     }
 
@@ -77,23 +99,50 @@ final class ConnectionPool {
 
     /** Exactly one of the two is told. {@code unsent} is told only if no byte of the request has left. */
     void send(FullHttpRequest request, Consumer<HttpAnswer> answered, Consumer<Throwable> unsent) {
-        Future<Channel> acquired = pool.acquire();
-        acquired.addListener(done -> {
-            if (!acquired.isSuccess()) {
-                unsent.accept(acquired.cause());
-                return;
+        if (waiting.size() < mostWaiting) {
+            waiting.add(new Exchange(request, answered, unsent));
+            serveWaiting();
+        } else {
+            unsent.accept(new TooManyWaiting());
+        }
+    }
+
+    private void serveWaiting() {
+        while (!waiting.isEmpty() && (!idle.isEmpty() || open.size() < mostConnections)) {
+            Connection free = idle.pollLast();
+            if (free == null) {
+                dial(waiting.remove());
+            } else if (free.channel.isActive()) {
+                free.send(waiting.remove());
             }
-            Channel channel = acquired.getNow();
-            SslHandler tls = channel.pipeline().get(SslHandler.class);
-            Future<?> ready = tls == null ? channel.newSucceededFuture() : tls.handshakeFuture();
-            ready.addListener(shaken -> {
-                if (ready.isSuccess()
-                        && channel.isActive()
-                        && channel.pipeline().last() instanceof Connection it) {
-                    it.send(request, answered);
+        }
+    }
+
+    private void dial(Exchange first) {
+        ChannelFuture connecting = dialer.connect();
+        if (connecting.isDone() && !connecting.isSuccess()) {
+            first.unsent.accept(connecting.cause());
+            return;
+        }
+        Channel channel = connecting.channel();
+        Connection connection = new Connection(channel);
+
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        channel.pipeline().addLast(connection);
+        open.add(connection);
+        channel.closeFuture().addListener(closed -> {
+            open.remove(connection);
+            idle.remove(connection);
+            channel.eventLoop().execute(this::serveWaiting);
+        });
+        connecting.addListener(connected -> {
+            Future<?> ready = tls == null || !connected.isSuccess() ? connected : tls.handshakeFuture();
+            ready.addListener(done -> {
+                if (ready.isSuccess() && channel.isActive()) {
+                    connection.send(first);
                 } else {
-                    channel.close().addListener(closed -> pool.release(channel));
-                    unsent.accept(ready.isSuccess() ? new ClosedChannelException() : ready.cause());
+                    channel.close();
+                    first.unsent.accept(ready.isSuccess() ? new ClosedChannelException() : ready.cause());
                 }
             });
         });
@@ -110,10 +159,10 @@ final class ConnectionPool {
             this.channel = channel;
         }
 
-        void send(FullHttpRequest request, Consumer<HttpAnswer> answered) {
-            caller = answered;
+        void send(Exchange exchange) {
+            caller = exchange.answered;
             since = System.nanoTime();
-            channel.writeAndFlush(request, channel.voidPromise());
+            channel.writeAndFlush(exchange.request, channel.voidPromise());
         }
 
         @Override
@@ -146,13 +195,8 @@ final class ConnectionPool {
         }
 
         @Override
-        public void channelActive(ChannelHandlerContext context) {
-            open.add(this);
-        }
-
-        @Override
         public void channelInactive(ChannelHandlerContext context) {
-            open.remove(this);
+
             fail(new ClosedChannelException());
         }
 
@@ -166,20 +210,22 @@ final class ConnectionPool {
         }
 
         private void end(HttpAnswer answer, boolean staysOpen) {
-            Consumer<HttpAnswer> waiting = caller;
+            Consumer<HttpAnswer> asker = caller;
             caller = null;
             head = null;
             parts.clear();
             if (!staysOpen) {
                 channel.close();
             }
-            if (waiting == null) {
+            if (asker == null) {
                 return;
             }
-            since = System.nanoTime();
-            (staysOpen ? channel.newSucceededFuture() : channel.closeFuture())
-                    .addListener(free -> pool.release(channel));
-            waiting.accept(answer);
+            if (staysOpen) {
+                since = System.nanoTime();
+                idle.add(this);
+                serveWaiting();
+            }
+            asker.accept(answer);
         }
     }
 }
