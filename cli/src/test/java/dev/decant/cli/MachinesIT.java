@@ -39,7 +39,7 @@ class MachinesIT {
                 .movers(1)
                 .frugal(true)
                 .nodeHeapMiB(256)
-                .replaceAfter(Duration.ofSeconds(5));
+                .replaceAfter(Duration.ofSeconds(10));
         try (LocalCluster up = LocalCluster.up(dir, shape)) {
             cluster = up;
             client = up.client(SITE);
@@ -114,11 +114,15 @@ class MachinesIT {
 
         cluster.startNode(SITE, "hot", Optional.empty());
         cluster.startNode(SITE, "hot", Optional.empty());
-        Run.of("node", "give-up", "--config", config, "--yes").exits(ExitCode.OK);
+        // A spare counts only once it has found its cluster.
+        await(() -> Run.of("node", "give-up", "--config", config, "--yes").out().contains("given up"));
 
         cluster.awaitReady("us-east-server-1");
         await(this::allVote);
-        assertThat(client.nodes().execute()).extracting(StorageNode::name).containsExactly(node(4), node(5), node(6));
+        await(() -> client.nodes().execute().stream()
+                .map(StorageNode::name)
+                .toList()
+                .equals(List.of(node(4), node(5), node(6))));
         assertThat(decant("doc get t k").exits(ExitCode.OK).out()).contains("{}");
     }
 

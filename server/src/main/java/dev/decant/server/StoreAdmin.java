@@ -61,8 +61,8 @@ public final class StoreAdmin implements AutoCloseable {
 
     /** This site's nodes. */
     public List<NodeState> nodes() {
-        return loop.await(() -> store.directory()
-                .nodes()
+        return loop.await(() -> store.nodes()
+                .inService(store.metadata()::read)
                 .thenCompose(all -> ask(all.stream(), NodeCalls.REPORT, NodeCalls.Report::waitingFor)));
     }
 
@@ -79,8 +79,8 @@ public final class StoreAdmin implements AutoCloseable {
                         .flatMap(it -> it.holders().stream())
                         .map(Holder::node))));
         long began = loop.nanos();
-        return loop.await(
-                () -> patiently(store.directory()::nodes, began).thenCompose(all -> tellToGoOn(all.stream())));
+        return loop.await(() -> patiently(() -> store.nodes().inService(store.metadata()::read), began)
+                .thenCompose(all -> tellToGoOn(all.stream())));
     }
 
     /**

@@ -80,8 +80,8 @@ public final class GroupCapacity implements Capacity {
         TransferCalls.Policy told = new TransferCalls.Policy(
                 policy.shareStamp(), policy.sharePercent(), policy.holdStamp(), policy.holdMillis());
         List<NodeLoad> loads = new ArrayList<>();
-        return store.directory()
-                .nodes(store.metadata()::poll)
+        return store.nodes()
+                .inService(store.metadata()::poll)
                 .thenCompose(nodes -> askEach(
                         nodes,
                         TransferCalls.POLICY,

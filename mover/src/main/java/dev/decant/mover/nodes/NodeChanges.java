@@ -1,6 +1,7 @@
 package dev.decant.mover.nodes;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.NodeRegister;
@@ -8,6 +9,7 @@ import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +36,9 @@ public final class NodeChanges {
         }
     }
 
+    private static final int TRIES_BESIDE_A_RIVAL = 4;
+    private static final int MOST_BACK_OFF_MILLIS = 400;
+
     private final StoreClient store;
     private final Surveyor surveyor;
 
@@ -43,9 +48,51 @@ public final class NodeChanges {
     }
 
     public CompletableFuture<Change> order(Change change) {
-        return store.nodes().add(change.node, change.standing).thenApply(written -> {
-            Succession.nudge(store, change.node);
-            return change;
+        return order(change, TRIES_BESIDE_A_RIVAL);
+    }
+
+    private CompletableFuture<Change> order(Change change, int tries) {
+        return store.nodes()
+                .standingOf(change.node)
+                .thenCompose(before -> store.nodes()
+                        .add(change.node, change.standing)
+                        .thenCompose(written -> {
+                            Succession.nudge(store, change.node);
+                            return change.standing.stage() == Standing.Stage.DRAINING
+                                            && !before.stage().isLeaving()
+                                    ? yieldToRivals(change, tries)
+                                    : CompletableFuture.completedFuture(change);
+                        }));
+    }
+
+    /** Two drains may each have counted on the other's node. Each looks again after its write, so at least one sees that, and steps back. */
+    private CompletableFuture<Change> yieldToRivals(Change drain, int tries) {
+        NodeRef node = drain.node;
+        return store.nodes().open().thenCompose(open -> {
+            if (drain.replicas == 0
+                    || open.stream()
+                                    .filter(it -> it.site().equals(node.site())
+                                            && it.ring().equals(node.ring()))
+                                    .count()
+                            >= Group.FULL_SEATS) {
+                return CompletableFuture.completedFuture(drain);
+            }
+            return store.nodes()
+                    .set(node, drain.standing.ordered(Standing.Stage.ARRIVING))
+                    .thenCompose(undone -> Async.sleep(
+                            store.loop(),
+                            Duration.ofMillis(store.loop().random().nextInt(MOST_BACK_OFF_MILLIS))))
+                    .thenCompose(rested -> {
+                        if (tries == 1) {
+                            throw conflict(
+                                    "nowhere-to-go",
+                                    "other nodes of ring %s in %s are being drained at the same time",
+                                    node.ring(),
+                                    node.site());
+                        }
+                        return drain(node.name());
+                    })
+                    .thenCompose(again -> order(again, tries - 1));
         });
     }
 

@@ -17,7 +17,7 @@ final class PlannedNode {
     final boolean isDead;
 
     /** Whether it can be given a replica now. */
-    final boolean takes;
+    boolean takes;
 
     int incoming;
     private final long capacity;

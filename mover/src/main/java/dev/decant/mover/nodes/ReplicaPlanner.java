@@ -88,6 +88,8 @@ final class ReplicaPlanner {
     /** Those that may begin now, the most urgent first. */
     List<Succession> next() {
         seats.stream().filter(this::needsWord).forEach(this::giveWord);
+        Set<PlannedNode> needed = drainsThatMustWait();
+        needed.forEach(it -> it.takes = !survey.isDown(it.ref));
         List<Seat> leaving = seats.stream()
                 .filter(it -> it.node().isLeaving() && survey.othersVote(it.group.group, it.number))
                 .toList();
@@ -96,7 +98,10 @@ final class ReplicaPlanner {
                 .limit(MOST_IN_A_ROUND)
                 .forEach(this::rebuild);
         leaving.stream()
-                .filter(it -> it.node().stage.isLeaving() && it.group.canMove() && it.group.isAtRest())
+                .filter(it -> it.node().stage.isLeaving()
+                        && !needed.contains(it.node())
+                        && it.group.canMove()
+                        && it.group.isAtRest())
                 .limit(MOST_IN_A_ROUND)
                 .forEach(seat -> placeFor(seat, false).ifPresent(to -> proposeUnlessBusy(seat, to)));
         seats.stream()
@@ -113,6 +118,18 @@ final class ReplicaPlanner {
             share.ifPresentOrElse(seat -> propose(seat, emptiest, false), () -> arriving.remove(emptiest));
         }
         return proposed;
+    }
+
+    /** If too few nodes would stay for all of a ring's drains to end, some wait, so that the others can. */
+    private Set<PlannedNode> drainsThatMustWait() {
+        Map<String, Integer> staying = new HashMap<>();
+        nodes.values().stream()
+                .filter(it -> it.stage.takesReplicas())
+                .forEach(it -> staying.merge(it.ref.ring(), 1, Integer::sum));
+        return nodes.values().stream()
+                .filter(it -> it.stage == Standing.Stage.DRAINING
+                        && staying.merge(it.ref.ring(), 1, Integer::sum) <= Group.FULL_SEATS)
+                .collect(Collectors.toSet());
     }
 
     /** All that an arriving node has yet to take. */

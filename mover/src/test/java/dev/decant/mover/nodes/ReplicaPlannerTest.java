@@ -71,6 +71,16 @@ class ReplicaPlannerTest {
     }
 
     @Test
+    void ofTwoDrainsWithOneSpareOneEnds() {
+        PaperSite site = ring(4, 1, 8);
+        site.nodes().subList(0, 2).forEach(it -> site.set(it, DRAINING));
+
+        site.settle();
+
+        assertThat(site.survey().groupsOn(site.nodes().get(1))).isEmpty();
+    }
+
+    @Test
     void largerDisksTakeMore() {
         PaperSite site = ring(6, 3, 24);
         site.addNodes(3, 3, 16 * TB, ARRIVING);

@@ -3,9 +3,12 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.store.format.Shard;
@@ -16,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MachinesTest {
     private record Impatient(Duration replaceAfter) implements Limits {}
@@ -44,6 +49,48 @@ class MachinesTest {
         second.kill();
 
         assertThat(store.get("east", "t", "k0")).contains("1");
+        store.end();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void inATrialClusterOnlyADeadNodeIsReplaced(int nodes) {
+        StoreWorld trial = new StoreWorld(
+                1, SimulatedStore.Shape.of(nodes, StoreLimits.STANDARD), Limits.STANDARD, "east", "west");
+        trial.create("t", "hot", 2);
+        trial.put("east", "t", "k", "1");
+        SimulatedNode spare = trial.world().nodes().addNode("east", "hot");
+        trial.ask(role -> role.nodes().add(spare.self()).thenCompose(role.nodes()::order));
+        trial.world().runFor(ofSeconds(1));
+        assertThatThrownBy(() -> trial.ask(role -> role.nodes().drain("east-hot1")))
+                .hasMessageContaining("fewer than three");
+
+        trial.node("east-hot1").kill();
+        if (nodes == 1) {
+            assertThatThrownBy(() -> trial.ask(role -> role.nodes().remove("east-hot1", false)))
+                    .hasMessageContaining("last copy");
+        }
+        trial.ask(role -> role.nodes().remove("east-hot1", nodes == 1).thenCompose(role.nodes()::order));
+        trial.world().runFor(ofMinutes(1));
+
+        assertThat(trial.get("east", "t", "k")).contains("1");
+        trial.end();
+    }
+
+    @Test
+    void ofTwoDrainsThatRaceForOneSpareOneIsRefused() {
+        addNode();
+        world.runFor(ofSeconds(10));
+
+        List<String> answers = world.await(Async.map(
+                List.of(first, second),
+                node -> world.nodes()
+                        .operator()
+                        .order(node, changes -> changes.drain(node.self().name()))
+                        .handle((change, failure) ->
+                                failure == null ? "ok" : ((RequestRefused) Async.cause(failure)).code())));
+
+        assertThat(answers).containsExactlyInAnyOrder("ok", "nowhere-to-go");
         store.end();
     }
 

@@ -113,7 +113,11 @@ public final class Directory implements GroupViews {
 
     @Override
     public CompletableFuture<Group> fresh(Group known) {
-        return lookAgain(known.id(), FRESH_FOR).thenApply(ended -> remember(known));
+        return lookAgain(
+                        known.id(),
+                        FRESH_FOR.multipliedBy(
+                                Group.isCatalog(known.id()) ? 1 : 1 + doubtedAt.size() / DOUBTS_A_PERIOD))
+                .thenApply(ended -> remember(known));
     }
 
     private CompletableFuture<?> lookAgain(long id, Duration unlessWithin) {

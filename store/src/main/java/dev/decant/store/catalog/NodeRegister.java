@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The nodes that have been added to the cluster or are leaving it, and the folders that replaced replicas have left on them. */
@@ -52,11 +53,20 @@ public record NodeRegister(StoreClient store) {
 
     /** Those of every site that may be given replicas, in the order of their names. */
     public CompletableFuture<List<NodeRef>> open() {
+        return in(Standing.Stage::takesReplicas, store.metadata()::read);
+    }
+
+    /** Those of every site that ought to be running. */
+    public CompletableFuture<List<NodeRef>> inService(MetadataReads.Source source) {
+        return in(stage -> stage.takesReplicas() || stage == Standing.Stage.DRAINING, source);
+    }
+
+    private CompletableFuture<List<NodeRef>> in(Predicate<Standing.Stage> stages, MetadataReads.Source source) {
         return store.directory()
-                .nodes()
-                .thenCompose(nodes -> standings()
+                .nodes(source)
+                .thenCompose(nodes -> standings(source)
                         .thenApply(standings -> nodes.stream()
-                                .filter(it -> standings.of(it).stage().takesReplicas())
+                                .filter(it -> stages.test(standings.of(it).stage()))
                                 .toList()));
     }
 
