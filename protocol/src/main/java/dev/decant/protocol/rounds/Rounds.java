@@ -60,7 +60,7 @@ public final class Rounds {
                                             held.view().incarnation(),
                                             held.view().key(key)),
                                     Line::new);
-                            line.add(petition);
+                            line.add(petition, held);
                             return petition.answer;
                         }));
     }
@@ -88,6 +88,10 @@ public final class Rounds {
         final Subject subject;
         final List<Petition> waiting = new ArrayList<>();
         BallotStore.Turn last;
+
+        /** That of the latest request, until a round has used it. */
+        Optional<TableViews.Held> unused = Optional.empty();
+
         boolean isRunning;
         int conflicts;
 
@@ -96,7 +100,8 @@ public final class Rounds {
             this.last = new BallotStore.Turn(subject.record(), 0, 0, 0);
         }
 
-        void add(Petition petition) {
+        void add(Petition petition, TableViews.Held held) {
+            unused = Optional.of(held);
             waiting.add(petition);
             if (!isRunning) {
                 isRunning = true;
@@ -127,17 +132,18 @@ public final class Rounds {
                     Math.max(given.sealed(), last.sealed()));
             List<Petition> chosen = List.copyOf(
                     waiting.subList(0, Math.min(waiting.size(), setting.limits().requestsPerRound())));
+            CompletableFuture<TableViews.Held> view = unused.map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> setting.views().hold(subject.tableRef()));
+            unused = Optional.empty();
             return ballots.cluster()
-                    .thenCompose(cluster -> setting.views()
-                            .hold(subject.tableRef())
-                            .thenApply(held -> Map.entry(
-                                    held, new Round(setting, subject, last, held, cluster.ownSite(), chosen))))
+                    .thenCombine(
+                            view, (cluster, held) -> new Round(setting, subject, last, held, cluster.ownSite(), chosen))
                     .whenComplete((round, failure) -> {
                         if (failure != null) {
                             ballots.finish(given, Optional.empty(), false);
                         }
                     })
-                    .thenCompose(it -> run(it.getKey(), it.getValue()))
+                    .thenCompose(round -> run(view.join(), round))
                     .exceptionally(failure -> {
                         chosen.forEach(it -> it.fail(Async.cause(failure)));
                         return null;

@@ -42,6 +42,7 @@ public final class SiteCounts {
     private final Map<Integer, Stride> strides = new HashMap<>();
     private @Nullable Reading reading;
     private @Nullable Long lastKnownNanos;
+    private @Nullable Long lastWaitedNanos;
     private long known;
 
     public SiteCounts(Ports ports, ProtocolLimits limits, BallotStore ballots) {
@@ -75,6 +76,7 @@ public final class SiteCounts {
         }
         return ballots.cluster().thenCombine(last.counts, Now::new).thenApply(now -> {
             known = now.of(now.cluster.ownSite());
+            lastKnownNanos = loop.nanos();
             return now;
         });
     }
@@ -89,16 +91,19 @@ public final class SiteCounts {
 
     /** For a new reservation. Plain writes take those too, so it never fails, and does not wait long. */
     public CompletableFuture<Long> epoch() {
-        Long last = lastKnownNanos;
-        if (last != null && loop.nanos() - last < limits.epochLength().toNanos() / 10) {
+        CompletableFuture<Void> heard = isRecent(lastKnownNanos) ? Async.done() : Async.bestEffort(now());
+        if (heard.isDone() || isRecent(lastWaitedNanos)) {
             return completedFuture(epochAt(known));
         }
-        CompletableFuture<Void> heard = Async.bestEffort(now());
         loop.after(limits.lately(), () -> heard.complete(null));
         return heard.thenApply(waited -> {
-            lastKnownNanos = loop.nanos();
+            lastWaitedNanos = loop.nanos();
             return epochAt(known);
         });
+    }
+
+    private boolean isRecent(@Nullable Long nanos) {
+        return nanos != null && loop.nanos() - nanos < limits.epochLength().toNanos() / 10;
     }
 
     /** Refuses an epoch that has not begun, as that of an earlier release's reservation would never be closed. */

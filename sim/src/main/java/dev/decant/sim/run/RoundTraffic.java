@@ -33,7 +33,7 @@ final class RoundTraffic {
         this.tables = tables.subList(0, Math.min(2, tables.size()));
         this.mayFail = mayFail;
         random = deployment.world().random();
-        meanGapNanos = random.oneOf(400, 1_000, 3_000) * 1_000_000L;
+        meanGapNanos = random.oneOf(200, 500, 2_000) * 1_000_000L;
         isOver = random.chance(0.5);
     }
 
