@@ -11,7 +11,7 @@ enum DiskProfile {
     COLD;
 
     static DiskProfile of(ReplicaId replica, boolean isCold) {
-        if (Group.isCatalog(replica.group())) {
+        if (Group.hasLines(replica.group())) {
             return CATALOG;
         }
         return isCold ? COLD : HOT;

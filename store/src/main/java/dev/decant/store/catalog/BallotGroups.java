@@ -32,6 +32,8 @@ final class BallotGroups implements BallotStore {
     private final TurnBatches<Long, Row, List<Answer<BallotCalls.Votes>>> votes;
     private final TurnBatches<Long, BallotCalls.Leave, ?> leaves;
 
+    private List<Long> groups = List.of();
+
     BallotGroups(ProtocolLoop loop, Quorums quorums, CharterSource charters, StoreLimits limits) {
         this.loop = loop;
         this.quorums = quorums;
@@ -61,7 +63,7 @@ final class BallotGroups implements BallotStore {
 
     private CompletableFuture<Long> groupOf(Key key) {
         return charters.get().thenApply(charter -> {
-            List<Long> groups = charter.ballotGroupsOf(site);
+            groups = groups.isEmpty() ? charter.ballotGroupsOf(site) : groups;
             return groups.get(Math.floorMod(key.hash() >>> Integer.SIZE, groups.size()));
         });
     }

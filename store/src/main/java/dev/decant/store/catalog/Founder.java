@@ -184,7 +184,7 @@ public final class Founder {
         GroupPlanner planner = new GroupPlanner(nodes, catalogRing, sites);
         List<Group> catalogs = new ArrayList<>(List.of(planner.plan(Group.CATALOG, "", false, sites)));
         for (int number = 0; number < sites.size(); number++) {
-            catalogs.add(planner.plan(Group.catalogOfSite(number), "", false, List.of(sites.get(number))));
+            catalogs.addAll(planner.planOwn(number, sites.get(number)));
         }
         return new Charter(store.loop().random().nextLong(1, Long.MAX_VALUE), sites, catalogs, List.of());
     }

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses the nodes of new groups: in each site the least used of a ring, on different racks as far as it has them. */
 final class GroupPlanner {
@@ -47,6 +49,18 @@ final class GroupPlanner {
     int groupsWanted() {
         int nodes = bySite.values().stream().mapToInt(List::size).max().orElseThrow();
         return nodes % Group.FULL_SEATS == 0 ? 2 * nodes / Group.FULL_SEATS : nodes;
+    }
+
+    /** What a site has for itself alone: its catalog, and a ballot group for every three nodes of the ring. */
+    List<Group> planOwn(int number, String site) {
+        int ballots = Math.max(
+                1,
+                Math.min(Group.MOST_OF_BALLOTS, requireNonNull(bySite.get(site)).size() / Group.FULL_SEATS));
+        return Stream.concat(
+                        Stream.of(Group.catalogOfSite(number)),
+                        IntStream.range(0, ballots).mapToObj(index -> Group.ballotsOfSite(number, index)))
+                .map(id -> plan(id, "", false, List.of(site)))
+                .toList();
     }
 
     Group plan(long id, String placement, boolean cold, List<String> sites) {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * @param cluster random, not 0, and made once, by {@code decant init}
  * @param sites all that there have ever been. A site's index is its permanent number
- * @param catalogs the group that all sites share, and each site's own
+ * @param catalogs the group that all sites share, and each site's own, with its ballot groups
  */
 public record Charter(
         @Tag(1) long cluster,
@@ -31,7 +31,12 @@ public record Charter(
 
     /** Those that hold the site's ballots. The list never changes: two lists would give quorums that do not meet. */
     public List<Long> ballotGroupsOf(String site) {
-        return List.of(catalogOf(site));
+        int number = numberOf(site);
+        return catalogs.stream()
+                .map(Group::id)
+                .filter(id -> id >= Group.ballotsOfSite(number, 0) && id < Group.ballotsOfSite(number + 1, 0))
+                .sorted()
+                .toList();
     }
 
     public int numberOf(String site) {

@@ -34,6 +34,11 @@ public record Group(
     /** The ids of other groups are drawn at random, from here on. */
     public static final long FIRST_DRAWN = 1 << 16;
 
+    /** In one site. */
+    public static final int MOST_OF_BALLOTS = 64;
+
+    private static final long FIRST_OF_BALLOTS = 1 << 12;
+
     public Group(long id, String placement, boolean cold, int seats, List<Holder> holders) {
         this(id, placement, cold, seats, holders, List.of());
     }
@@ -43,8 +48,23 @@ public record Group(
         return CATALOG + 1 + number;
     }
 
+    /** One of the groups that hold a site's ballots. They are apart from its leases, which documents must never hold up. */
+    public static long ballotsOfSite(int number, int index) {
+        return FIRST_OF_BALLOTS + (long) number * MOST_OF_BALLOTS + index;
+    }
+
+    /** Those that the charter lists, the ballot groups included. */
     public static boolean isCatalog(long id) {
         return id < FIRST_DRAWN;
+    }
+
+    public static boolean isOfBallots(long id) {
+        return id >= FIRST_OF_BALLOTS && isCatalog(id);
+    }
+
+    /** Whether it holds partitions of the catalog. */
+    public static boolean hasLines(long id) {
+        return id < FIRST_OF_BALLOTS;
     }
 
     public static String nameOf(long id) {

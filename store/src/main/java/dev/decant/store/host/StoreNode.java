@@ -308,7 +308,7 @@ public final class StoreNode implements Network.Service {
 
     private void equip(LocalReplica run) {
         transfers.serve(run);
-        if (Group.isCatalog(run.self().id().group())) {
+        if (Group.hasLines(run.self().id().group())) {
             LineKeeper.serve(run, ports, store.limits());
         }
     }

@@ -45,7 +45,7 @@ final class BallotKeeper {
         handlers.on(BallotCalls.FINISH, (site, finished) -> finish(finished.leaves()));
         handlers.on(
                 BallotCalls.FILE,
-                (site, filed) -> merge(WriteQueue.Kind.BALLOT, filed.rows()).thenApply(done -> Call.NOTHING));
+                (site, filed) -> merge(WriteQueue.Kind.CLIENT, filed.rows()).thenApply(done -> Call.NOTHING));
         handlers.on(BallotCalls.LOOK, (site, look) -> look(look.keys()));
         handlers.on(BallotCalls.SWEEP, (site, sweep) -> sweep(sweep));
     }
@@ -56,7 +56,7 @@ final class BallotKeeper {
         places.add(epochs);
         List<BallotCalls.Votes> votes = new ArrayList<>(1);
         return core.queue()
-                .submit(WriteQueue.Kind.BALLOT, places, Rows.weight(rows), commit -> votes.add(vote(commit, rows)))
+                .submit(WriteQueue.Kind.CLIENT, places, Rows.weight(rows), commit -> votes.add(vote(commit, rows)))
                 .thenApply(synced -> votes.get(0));
     }
 
@@ -106,7 +106,7 @@ final class BallotKeeper {
         if (!done.isEmpty()) {
             core.bestEffort(merge(
                     leaves.stream().anyMatch(BallotCalls.Leave::isUrgent)
-                            ? WriteQueue.Kind.BALLOT
+                            ? WriteQueue.Kind.CLIENT
                             : WriteQueue.Kind.PASSENGER,
                     done));
         }
@@ -116,11 +116,13 @@ final class BallotKeeper {
 
     private CompletableFuture<Void> merge(WriteQueue.Kind kind, List<Row> rows) {
         requireIntact(rows);
+        // A full disk takes those too, or nothing would ever be forgotten.
+        boolean isOfEpochs = rows.stream().allMatch(it -> it.key().equals(BallotCalls.EPOCHS));
         return core.queue()
                 .submit(
                         kind,
                         Rows.places(shard, rows),
-                        Rows.weight(rows),
+                        isOfEpochs ? 0 : Rows.weight(rows),
                         commit -> rows.forEach(row -> commit.write(shard, row, Origin.REPEATED)));
     }
 
@@ -143,7 +145,7 @@ final class BallotKeeper {
 
     private CompletableFuture<BallotCalls.Swept> sweep(BallotCalls.Sweep sweep) {
         List<RowHead> ended = new ArrayList<>();
-        return merge(WriteQueue.Kind.BALLOT, List.of(Row.claiming(BallotCalls.EPOCHS, sweep.sealed())))
+        return merge(WriteQueue.Kind.CLIENT, List.of(Row.claiming(BallotCalls.EPOCHS, sweep.sealed())))
                 .thenCompose(synced -> core.read(snapshot -> page(snapshot, sweep, ended)))
                 .thenCompose(swept -> core.queue()
                         .submit(

@@ -4,6 +4,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ final class OwnRemains {
 
     /** A site's own catalog waits out what it has lost instead. */
     CompletableFuture<Void> takeBack() {
-        if (core.isSitesOwnCatalog()) {
+        if (core.isSitesOwnCatalog() && Group.hasLines(core.state().group())) {
             return Async.done();
         }
         return turns.pass(() -> folders()

@@ -42,10 +42,10 @@ final class ReplicaState {
     /** It blocks. */
     static ReplicaState read(long group, DiskSnapshot disk) {
         ReplicaState state = new ReplicaState(group);
-        if (Group.isCatalog(group)) {
+        if (Group.hasLines(group)) {
             state.put(new ShardRecord(Shard.ofCatalog(group), ShardState.FILLED, "", Lineage.NONE, LogVector.EMPTY));
         }
-        if (Group.isCatalog(group) && group != Group.CATALOG) {
+        if (Group.isOfBallots(group)) {
             state.put(new ShardRecord(Shard.ofBallots(group), ShardState.FILLED, "", Lineage.NONE, LogVector.EMPTY));
         }
         List<Disk.Entry> entries = new ArrayList<>();

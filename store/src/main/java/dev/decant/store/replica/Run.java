@@ -7,6 +7,7 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Handlers;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
@@ -64,7 +65,7 @@ final class Run implements LocalReplica {
 
         new ClientCalls(core, fills).serve(handlers, coverage, sender::hurryFor);
         new DeadlineIndex(core).serve(handlers);
-        if (core.isSitesOwnCatalog()) {
+        if (Group.isOfBallots(core.state().group())) {
             new BallotKeeper(core).serve(handlers);
         }
         new PeerAnswers(core).serve(handlers);

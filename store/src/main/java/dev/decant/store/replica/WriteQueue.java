@@ -28,8 +28,7 @@ final class WriteQueue {
     /** Each has its own bound, and its own share of every sync, so that a fill's bytes never queue before a client's. */
     enum Kind {
         CLIENT,
-        /** Apart from the leases in the same replica. */
-        BALLOT,
+
         STREAM,
         FILL,
         /** Small, and awaited by nobody. It waits a little for a sync that is made anyway. */
@@ -154,7 +153,7 @@ final class WriteQueue {
         Disks.Space space = context.ports().disks().space();
         long least = context.limits().leastFreeBytes();
         long forCompaction = Math.min(MOST_KEPT_BYTES, space.usedBytes() / KEPT_SHARE);
-        return space.freeBytes() >= (Group.isCatalog(state.group()) ? least / 8 : least + forCompaction);
+        return space.freeBytes() >= (Group.hasLines(state.group()) ? least / 8 : least + forCompaction);
     }
 
     /** Runs the work while no sync is under way, so that the disk and the state agree. */

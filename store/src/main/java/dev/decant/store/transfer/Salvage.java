@@ -188,11 +188,14 @@ final class Salvage {
 
     /**
      * The catalog forgets its erasures, so rows that the others once had must not come back. Only what was logged beyond the vector
-     * of a replica that votes is carried, as an old disk would bring it. A site's own catalog has waited out all that it has lost.
+     * of a replica that votes is carried, as an old disk would bring it. A site's own catalog has waited out all that it has lost,
+     * and a ballot group has taken back what its join needed.
      */
     private CompletableFuture<Boolean> carryCatalog(Folder from, Shard shard) {
-        if (shard.group() != Group.CATALOG || !(run.voice().voting() || isReplaced)) {
-            return CompletableFuture.completedFuture(shard.group() != Group.CATALOG);
+        boolean hasNoJoinAhead = run.voice().voting() || isReplaced;
+        if (shard.group() != Group.CATALOG || !hasNoJoinAhead) {
+            return CompletableFuture.completedFuture(
+                    Group.isOfBallots(shard.group()) ? hasNoJoinAhead : shard.group() != Group.CATALOG);
         }
         Handover handover = handover(from, shard, shard);
         return handover.loggedBeyond(run.vector()).thenApply(carried -> {
