@@ -4,6 +4,8 @@ import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.row.DocumentVersion;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * One client's request for a key, with all its tries and what they were told. A put's document is {@code {"id":N}}. A patch adds
@@ -49,6 +51,9 @@ public final class KeyRequest {
     Told told = Told.of(Status.UNKNOWN);
     Optional<DocumentVersion> version = Optional.empty();
 
+    /** The later answers that differ from the first, by when they came. */
+    final SortedMap<Long, Told> others = new TreeMap<>();
+
     KeyRequest(long id, int site, Wish wish, long beganNanos) {
         this.id = id;
         this.site = site;
@@ -90,7 +95,7 @@ public final class KeyRequest {
                     ? Optional.of(DocumentVersion.parse(answer.version).orElseThrow())
                     : Optional.empty();
         } else if (!told.equals(answer)) {
-            throw new Violation("rounds", "another try of %s got %s", this, answer);
+            others.put(nanos, answer);
         }
     }
 

@@ -45,6 +45,7 @@ public final class RoundHistory {
         Map<String, String> documents = new HashMap<>();
         Map<KeyRequest, List<Version>> bases = new HashMap<>();
         for (KeyRequest it : answered) {
+            require(it.others.headMap(untilNanos).isEmpty(), it, "other tries got %s", it.others.values());
             List<KeyRequest> inSite = answered.stream()
                     .filter(other -> other.site == it.site && other.isOk())
                     .toList();
