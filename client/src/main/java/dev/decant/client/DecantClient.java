@@ -5,6 +5,7 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,8 @@ public final class DecantClient {
         private int attempts = 8;
         private Duration timeout = Duration.ofSeconds(15);
 
+        private LongSupplier nanos = System::nanoTime;
+
         private Builder() {}
 
         /** The servers to spread calls over, such as {@code https://decant-1.example.com:8420}. */
@@ -153,6 +156,11 @@ public final class DecantClient {
             return this;
         }
 
+        Builder clock(LongSupplier nanos) {
+            this.nanos = nanos;
+            return this;
+        }
+
         public DecantClient build() {
             Objects.requireNonNull(token, "a token is required");
             if (servers.isEmpty() || attempts < 1) {
@@ -161,7 +169,8 @@ public final class DecantClient {
             return new DecantClient(new Transport(
                     new HttpSender(http.build(), token, site, timeout, attempts > 1),
                     new ServerRotation(servers),
-                    attempts));
+                    attempts,
+                    new Proposals(nanos)));
         }
     }
 }

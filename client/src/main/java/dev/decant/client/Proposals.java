@@ -8,7 +8,10 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,17 @@ final class Proposals {
     private static final long READING_IS_NEW_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SHARED_FOR_NANOS = Duration.ofMinutes(1).toNanos();
 
+    /**
+     * A reading overstates the time by up to its round trip. A try whose version is far ahead could be held up until it is on time,
+     * and would then undo the writes that came meanwhile. With drift and the next, this keeps a version within 50 ms.
+     */
+    private static final long SLOWEST_READING_NANOS = Duration.ofMillis(40).toNanos();
+
+    private static final long OWN_LEAD_MICROS = 5_000;
+
+    /** Until then the caller's next write might not go above the proposal. */
+    private static final Duration FAILS_NO_SOONER = Duration.ofMillis(100);
+
     /** This machine's clock may run slow by one part in so many. */
     private static final int DRIFT = 5_000;
 
@@ -39,19 +53,24 @@ final class Proposals {
         }
     }
 
-    private static final class Writers {
+    private final class Writers {
         int underWay;
         String ownVersion = "";
-        long sharedUntil = System.nanoTime();
+        long sharedUntil = clock.getAsLong();
     }
 
     private final Map<String, Writers> byKey = new LinkedHashMap<>(16, 0.75f, true);
     private @Nullable Reading reading;
+    private final LongSupplier clock;
+
+    Proposals(LongSupplier clock) {
+        this.clock = clock;
+    }
 
     /** One write, from its start until it is over. */
     final class Write {
         private final Writers writers;
-        private final long began = System.nanoTime();
+        private final long began = clock.getAsLong();
         private String stamp = "";
         private long micros;
         private boolean hasEnded;
@@ -65,10 +84,10 @@ final class Proposals {
                 if (writers.underWay++ > 0) {
                     share();
                 }
-                long now = System.nanoTime();
+                long now = clock.getAsLong();
                 if (reading != null && now - reading.nanos < READING_LASTS_NANOS && now - writers.sharedUntil >= 0) {
-                    stamp = reading.stamp;
                     micros = Math.max(reading.latestAt(now), microsOf(writers.ownVersion) + 1);
+                    stamp = micros - reading.latestAt(now) <= OWN_LEAD_MICROS ? reading.stamp : "";
                 }
             }
         }
@@ -84,14 +103,15 @@ final class Proposals {
         }
 
         void heard(HttpResponse<?> response) {
-            Optional<Matcher> clock = response.headers()
+            Optional<Matcher> shown = response.headers()
                     .firstValue("Decant-Clock")
                     .map(CLOCK::matcher)
                     .filter(Matcher::matches);
             long replaced =
                     response.headers().firstValueAsLong("Decant-Replaced").orElse(0);
             synchronized (Proposals.this) {
-                clock.ifPresent(it -> learn(new Reading(it.group(1), Long.parseLong(it.group(2)), began)));
+                shown.filter(it -> clock.getAsLong() - began <= SLOWEST_READING_NANOS)
+                        .ifPresent(it -> learn(new Reading(it.group(1), Long.parseLong(it.group(2)), began)));
                 if (replaced > 0
                         && replaced != microsOf(writers.ownVersion)
                         && micros - replaced < SHARED_FOR_NANOS / 1000) {
@@ -115,6 +135,12 @@ final class Proposals {
             }
         }
 
+        /** Done once time has passed the proposed version. */
+        CompletableFuture<Void> passed() {
+            long left = FAILS_NO_SOONER.toNanos() - (clock.getAsLong() - began);
+            return CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(left, TimeUnit.NANOSECONDS));
+        }
+
         void ended(@Nullable String version) {
             synchronized (Proposals.this) {
                 if (!hasEnded) {
@@ -126,7 +152,7 @@ final class Proposals {
         }
 
         private void share() {
-            writers.sharedUntil = System.nanoTime() + SHARED_FOR_NANOS;
+            writers.sharedUntil = clock.getAsLong() + SHARED_FOR_NANOS;
         }
     }
 

@@ -37,9 +37,10 @@ final class Transport {
     private final HttpSender wire;
     private final ServerRotation rotation;
     private final int attempts;
-    private final Proposals proposals = new Proposals();
+    private final Proposals proposals;
 
-    Transport(HttpSender wire, ServerRotation rotation, int attempts) {
+    Transport(HttpSender wire, ServerRotation rotation, int attempts, Proposals proposals) {
+        this.proposals = proposals;
         this.wire = wire;
         this.rotation = rotation;
         this.attempts = attempts;

@@ -82,7 +82,10 @@ record Writes(Transport transport) {
             return Chain.recover(
                     reserved(own, reserve.query("proposal", proposal), write).async(), again -> {
                         Throwable cause = requireNonNullElse(again.getCause(), again);
-                        throw new Unanswered("one try went unanswered, and then: " + cause.getMessage(), true, cause);
+                        return Chain.then(own.passed(), passed -> {
+                            throw new Unanswered(
+                                    "one try went unanswered, and then: " + cause.getMessage(), true, cause);
+                        });
                     });
         }
         return CompletableFuture.failedFuture(failure);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.decant.client.DecantException.Unanswered;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -18,9 +19,12 @@ class ProposalsTest {
             .answers(200, RESERVED, "Decant-Clock", "0123abcd.1000")
             .answers(200, WRITTEN);
 
+    private volatile Duration roundTrip = Duration.ofMillis(1);
+
     private final Documents reviews = DecantClient.builder()
             .servers(List.of(server.url()))
             .token("t")
+            .clock(() -> server.heard.size() * roundTrip.toNanos())
             .build()
             .documents("t");
 
@@ -60,6 +64,18 @@ class ProposalsTest {
                 .isThrownBy(() -> requestsOfPuts(2))
                 .matches(Unanswered::mayTakeEffect);
         assertThat(server.heard).hasSize(4);
+    }
+
+    @Test
+    void nothingIsProposedThatMightBeFarAheadOfTheSitesTime() {
+        roundTrip = Duration.ofMillis(41);
+        server.answers(200, RESERVED, "Decant-Clock", "0123abcd.1000");
+        server.answers(200, "{\"version\": \"%016x%016x\"}".formatted(60_000, 1));
+        server.answers(200, RESERVED).answers(200, WRITTEN);
+        reviews.put("other", "{}").execute();
+        roundTrip = Duration.ofMillis(1);
+
+        assertThat(requestsOfPuts(2)).containsExactly("POST", "PUT reservation", "POST", "PUT reservation");
     }
 
     /** Without those of the first, which learns the time. */

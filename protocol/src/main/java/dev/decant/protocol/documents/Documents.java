@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
 public final class Documents {
@@ -117,17 +118,22 @@ public final class Documents {
      * @param afterMicros the timestamp of a reservation that this write is to follow, or 0
      */
     public CompletableFuture<Reservation> reserve(TableRef table, Key key, long afterMicros) {
+        return reserve(table, key, afterMicros, time -> {});
+    }
+
+    /** @param onTime is told the site's time, of which the version may be far ahead */
+    public CompletableFuture<Reservation> reserve(TableRef table, Key key, long afterMicros, LongConsumer onTime) {
         return guard.run(
                 table,
                 Safeguard.CHECK_AFTER_VERSION_READ.holds(),
-                view -> nextVersion(view, view.key(key), afterMicros)
+                view -> nextVersion(view, view.key(key), afterMicros, onTime)
                         .thenApply(version ->
                                 new Reservation(TableRef.of(table.name(), view.incarnation()), key, version)));
     }
 
     /**
      * Like {@link #reserve}, for a version that the client has made from the site's time, so that it need not ask before its first
-     * try. Since the version is fixed, no try can undo a later write.
+     * try. Since the version is fixed, no try can undo a later write, so long as the client keeps within 50 ms of that time.
      *
      * @param isRepeat whether an earlier try may have stored it. A refusal then leaves that open: a greater version may be of a
      *     later write, or of an earlier one, behind which this one would be acknowledged and never seen
@@ -319,7 +325,7 @@ public final class Documents {
     }
 
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
-    private CompletableFuture<Version> nextVersion(TableView view, Key key, long afterMicros) {
+    private CompletableFuture<Version> nextVersion(TableView view, Key key, long afterMicros, LongConsumer onTime) {
         LiveSet live = serving(view);
         return live.latest(key).thenCompose(latest -> {
             long present = Safeguard.VERSION_READ.holds() ? latest.micros() : 0;
@@ -332,6 +338,7 @@ public final class Documents {
                         "this table was restored with the greatest version; export it, and import it into another");
             }
             long time = timeBy(latest);
+            onTime.accept(time);
             Version version = Version.ofWrite(
                     Math.max(below + 1, time), ports.loop().random().nextLong());
             // Time alone will not take later writes above this one, which may fail and land after them.

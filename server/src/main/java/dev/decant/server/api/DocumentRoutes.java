@@ -133,11 +133,12 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
         if (proposal.isPresent()) {
             return proposals.reserve(table, key, proposal.get()).thenApply(DocumentRoutes::reserved);
         }
+        AtomicLong time = new AtomicLong();
         return documents
-                .reserve(table, key, 0)
+                .reserve(table, key, 0, time::set)
                 .thenCompose(it -> writes.sign(it)
                         .thenCombine(
-                                proposals.clock(it.version().micros()),
+                                proposals.clock(time.get()),
                                 (text, clock) -> reserved(text).with(ProposedWrites.CLOCK_HEADER, clock)));
     }
 

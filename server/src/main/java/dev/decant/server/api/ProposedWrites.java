@@ -85,7 +85,7 @@ public record ProposedWrites(DocumentWrites writes) {
                                 secret)));
     }
 
-    /** @param micros no less than the site's time when the request came */
+    /** @param micros the site's time, at some moment of the request */
     public CompletableFuture<String> clock(long micros) {
         return writes.secrets().known().thenApply(known -> stampOf(known.get(0)) + "." + micros);
     }
