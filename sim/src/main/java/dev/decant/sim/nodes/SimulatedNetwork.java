@@ -145,6 +145,18 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** A stream's calls wait for seconds and have timeouts of up to an hour. Their timers would be most of the queue. */
+    private void watchLater(Exchange exchange) {
+        if (unwatched.isEmpty()) {
+            timeline.after(LOOK_NANOS, () -> {
+                List<Exchange> all = List.copyOf(unwatched);
+                unwatched.clear();
+                all.forEach(Exchange::watch);
+            });
+        }
+        unwatched.add(exchange);
+    }
+
     private boolean carries(Machine from, Machine to) {
         return !cut[from.site()][to.site()] && from.link() != Machine.Link.MUTE && to.link() != Machine.Link.DEAF;
     }
@@ -163,29 +175,14 @@ public final class SimulatedNetwork {
                 String address, boolean isFar, Lane lane, byte[] request, Duration timeout) {
             Exchange exchange = new Exchange(caller, address, lane, request);
             CompletableFuture<byte[]> answer = exchange.answer;
-            watch(exchange, timeout.toNanos());
+            exchange.deadline = timeline.now() + timeout.toNanos();
+            exchange.watch();
             if (caught != null) {
                 caught.add(exchange);
             } else {
                 exchange.sendByChance();
             }
             return answer;
-        }
-
-        /** Most calls are answered at once, so only those that are still open at the next look get a timer. */
-        private void watch(Exchange exchange, long timeoutNanos) {
-            exchange.deadline = timeline.now() + timeoutNanos;
-            if (timeoutNanos < LOOK_NANOS) {
-                exchange.setTimer();
-                return;
-            }
-            if (unwatched.isEmpty()) {
-                timeline.after(LOOK_NANOS, () -> {
-                    unwatched.forEach(Exchange::setTimer);
-                    unwatched.clear();
-                });
-            }
-            unwatched.add(exchange);
         }
 
         /** Gives the requests that the action makes before it returns, unsent. */
@@ -290,9 +287,15 @@ public final class SimulatedNetwork {
             random.<Runnable>oneOf(this::send, this::sendLate, () -> {}).run();
         }
 
-        private void setTimer() {
-            if (!answer.isDone()) {
+        /** Only a call that is about to time out gets a timer. */
+        private void watch() {
+            if (answer.isDone()) {
+                return;
+            }
+            if (deadline - timeline.now() < LOOK_NANOS) {
                 timeline.after(deadline - timeline.now(), () -> end("timed out"));
+            } else {
+                watchLater(this);
             }
         }
 

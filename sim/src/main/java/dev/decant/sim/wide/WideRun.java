@@ -60,6 +60,7 @@ public final class WideRun {
     private final Client client;
     private final Watch watch;
     private long documents;
+    private long agreedUpTo;
     private boolean areClientsDone;
     private boolean areOperatorsDone;
 
@@ -74,7 +75,7 @@ public final class WideRun {
         }
         random = world.random();
         world.found();
-        deployment = new Deployment(world, new Deployment.Shape(3, 2, LEASE, new MoverLimits(ofSeconds(90)))).ready();
+        deployment = new Deployment(world, new Deployment.Shape(3, 2, LEASE, new MoverLimits(ofSeconds(60)))).ready();
         checker = new InvariantChecker(deployment);
         client = new Client(checker);
         watch = new Watch(world, checker.paths());
@@ -103,7 +104,8 @@ public final class WideRun {
         world.runUntil(moves::haveEnded, Watch.PATIENCE.multipliedBy(2));
         moves.expectFewReadings();
         areClientsDone = true;
-        world.runFor(SITES_AGREE_WITHIN);
+        long lastAnswer = world.timeline().now() + LEASE.toNanos();
+        world.runUntil(() -> agreedUpTo > lastAnswer, Watch.PATIENCE);
         world.await(Async.map(TABLES, this::expectSitesEqual));
     }
 
@@ -136,15 +138,21 @@ public final class WideRun {
     }
 
     private void askAge() {
-        random.pick(deployment.servers())
-                .ask(role -> role.repairs().agreement())
-                .thenAccept(all -> world.check(() -> all.forEach(this::expectRecent)));
+        long askedAt = world.timeline().now();
+        SimulatedProcess<ServerRole> server = random.pick(deployment.servers());
+        if (!server.role().isReady()) {
+            return;
+        }
+        server.ask(role -> role.repairs().agreement())
+                .thenAccept(
+                        all -> world.check(() -> expectRecent(RepairWatermark.ofAll(all.values().stream()), askedAt)));
     }
 
-    private void expectRecent(String placement, RepairWatermark agreed) {
+    private void expectRecent(RepairWatermark agreed, long askedAt) {
         Duration age = agreed.age()
                 .filter(it -> it.compareTo(SITES_AGREE_WITHIN) <= 0)
-                .orElseThrow(() -> new Violation("P1", "with every quorum up, %s has %s", placement, agreed));
+                .orElseThrow(() -> new Violation("P1", "with every quorum up, the sites' agreement is %s", agreed));
+        agreedUpTo = Math.max(agreedUpTo, askedAt - age.toNanos());
         watch.countUpTo("sites-agreed-within-%d-s", age.toMillis() / 1e3, 10);
     }
 
@@ -153,7 +161,7 @@ public final class WideRun {
         return Async.<Integer, List<Row>>map(sites, site -> insist(site, server -> client.scanAll(server, table)))
                 .thenAccept(scans -> world.check(() -> {
                     if (scans.stream().distinct().count() > 1) {
-                        throw new Violation("P1", "a minute after its last write, the sites differ on %s", table);
+                        throw new Violation("P1", "the sites are said to agree, and differ on %s", table);
                     }
                 }));
     }

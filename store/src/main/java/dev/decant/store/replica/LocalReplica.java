@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One run of a replica, from the opening of its disk to the closing, as the other parts of its node see it. All that it
@@ -42,14 +43,14 @@ public interface LocalReplica {
     /** All that it has heard of and not purged, in order. */
     List<ShardRecord> shards();
 
-    /** The same, with those that it has purged. */
-    List<ShardRecord> allShards();
+    /** Those that are wanted, purged or not, in order. */
+    List<ShardRecord> shards(Predicate<ShardRecord> wanted);
 
     /** The positions of the shard's last entries, trimmed or not. Nothing is logged for it beyond a vector that covers them. */
     LogVector lastLogged(Shard shard);
 
     /** About how many bytes the shard's rows have, before compression, at a cost that does not grow with them. */
-    /** Of the first of these, and of as many more as make one short piece of work. */
+    /** Before compression, in their order. */
     CompletableFuture<List<Long>> sizesOf(List<Shard> shards);
 
     /** What it takes of the disk. */

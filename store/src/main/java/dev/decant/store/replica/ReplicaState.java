@@ -26,8 +26,7 @@ final class ReplicaState {
     private final Map<Shard, LogVector> lastLogged = new HashMap<>();
     private final Map<Long, Long> logBytes = new TreeMap<>();
     private final FillDigest fills = new FillDigest();
-    private Map<Shard, ShardRecord> records = new HashMap<>();
-    private boolean areRecordsShared;
+    private ShardRecords records = ShardRecords.NONE;
     private Layout.Terms terms = Layout.Terms.NONE;
     private LogVector vector = LogVector.EMPTY;
     private LogVector trimmed = LogVector.EMPTY;
@@ -129,25 +128,22 @@ final class ReplicaState {
     }
 
     boolean knows(Shard shard) {
-        return records.containsKey(shard);
+        return records.knows(shard);
     }
 
     ShardRecord shard(Shard shard) {
-        ShardRecord known = records.get(shard);
-        return known == null ? ShardRecord.unknown(shard) : known;
+        return records.of(shard);
     }
 
     List<ShardRecord> shards(Predicate<ShardRecord> wanted) {
-        return records.values().stream()
+        return records.all()
                 .filter(wanted)
                 .sorted(Comparator.comparing(ShardRecord::shard))
                 .toList();
     }
 
-    /** The records as they are now, for any thread. They are copied only if one changes later, which no plain write does. */
-    Map<Shard, ShardRecord> share() {
-        areRecordsShared = true;
-        return records;
+    ShardRecords records() {
+return records;
     }
 
     LogVector lastLogged(Shard shard) {
@@ -172,12 +168,9 @@ final class ReplicaState {
     }
 
     void put(ShardRecord changed) {
-        if (areRecordsShared) {
-            records = new HashMap<>(records);
-            areRecordsShared = false;
-        }
+        
         fills.replace(shard(changed.shard()), changed);
-        records.put(changed.shard(), changed);
+        records = records.with(changed);
         trimmed = trimmed.raise(changed.trimmed());
         if (changed.state() == ShardState.PURGED) {
             lastLogged.remove(changed.shard());

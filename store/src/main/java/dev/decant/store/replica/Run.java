@@ -19,19 +19,19 @@ import dev.decant.store.port.FileImages;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.PendingRows.Place;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One opening of a replica's disk. It wires the parts together, and is what the rest of the node sees of them. */
 final class Run implements LocalReplica {
-    private static final int SHARDS_SIZED_AT_ONCE = 64;
 
     private final Core core;
     private final Handlers handlers = new Handlers();
     private final Coverage coverage;
+    private final ShardSizes sizes;
     private final Loader loader;
     private final Links links;
     private final Follower follower;
@@ -48,6 +48,7 @@ final class Run implements LocalReplica {
     Run(Core core) {
         this.core = core;
         coverage = new Coverage(core);
+        sizes = new ShardSizes(core);
         loader = new Loader(core);
         links = new Links(core);
         follower = new Follower(core, links, coverage);
@@ -181,8 +182,8 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public List<ShardRecord> allShards() {
-        return core.state().shards(it -> true);
+    public List<ShardRecord> shards(Predicate<ShardRecord> wanted) {
+        return core.state().shards(wanted);
     }
 
     @Override
@@ -192,18 +193,7 @@ final class Run implements LocalReplica {
 
     @Override
     public CompletableFuture<List<Long>> sizesOf(List<Shard> shards) {
-        int pageBytes = core.limits().pageBytes();
-        return core.workers().now(() -> {
-            List<Long> sizes = new ArrayList<>();
-            for (long room = pageBytes; room > 0 && sizes.size() < shards.size(); ) {
-                long bytes = Layout.spans(shards.get(sizes.size())).stream()
-                        .mapToLong(core.disk()::sizeOf)
-                        .sum();
-                sizes.add(bytes);
-                room -= bytes + 1 + pageBytes / SHARDS_SIZED_AT_ONCE;
-            }
-            return sizes;
-        });
+        return sizes.of(shards);
     }
 
     @Override

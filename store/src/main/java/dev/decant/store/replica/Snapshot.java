@@ -27,7 +27,7 @@ final class Snapshot implements ReplicaSnapshot, LogView {
     private final LogVector vector;
     private final LogVector trimmed;
     private final List<Long> heldLogs;
-    private final Map<Shard, ShardRecord> records;
+    private final ShardRecords records;
 
     Snapshot(DiskSnapshot snapshot, ReplicaState state, Function<String, RuntimeException> damaged) {
         this.snapshot = snapshot;
@@ -35,7 +35,7 @@ final class Snapshot implements ReplicaSnapshot, LogView {
         vector = state.vector();
         trimmed = state.trimmed();
         heldLogs = state.heldLogs();
-        records = state.share();
+        records = state.records();
     }
 
     DiskSnapshot raw() {
@@ -60,7 +60,7 @@ final class Snapshot implements ReplicaSnapshot, LogView {
     public List<ShardRecord> trimmedBeyond(LogVector since) {
         return since.covers(trimmed)
                 ? List.of()
-                : records.values().stream()
+                : records.all()
                         .filter(it -> !since.covers(it.trimmed()))
                         .sorted(Comparator.comparing(ShardRecord::shard))
                         .toList();
@@ -82,7 +82,7 @@ final class Snapshot implements ReplicaSnapshot, LogView {
 
     @Override
     public ShardRecord shard(Shard shard) {
-        return records.getOrDefault(shard, ShardRecord.unknown(shard));
+        return records.of(shard);
     }
 
     @Override

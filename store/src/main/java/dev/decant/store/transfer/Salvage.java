@@ -141,7 +141,7 @@ final class Salvage {
         // The folder may have lost a shard's name and kept its rows. A replica that votes has its neighbours' records.
         // One whose disk is full cannot vote until the folder has made room, so the folder's own list then has to do.
         boolean knowsAllShards = run.voice().voting() || isReplaced || !borrowed.isEmpty();
-        List<Shard> known = from.rows.shardsAmong(borrowed.isEmpty() ? run.allShards() : borrowed);
+        List<Shard> known = from.rows.shardsAmong(borrowed.isEmpty() ? run.shards(any -> true) : borrowed);
         return Async.forEach(
                         known.stream()
                                 .filter(it -> !from.done.contains(it) && !from.unclaimed.contains(it))

@@ -24,7 +24,6 @@ import dev.decant.store.transfer.TransferCalls.Held;
 import dev.decant.store.transfer.TransferCalls.Inventory;
 import dev.decant.store.transfer.TransferCalls.Outcome;
 import dev.decant.store.transfer.TransferCalls.Usage;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +126,8 @@ public final class Transfers implements ShardCopier {
                 TransferCalls.RECORDS,
                 ask -> new ReplicaCalls.Marks(
                         run.vector(), ask.shards().stream().map(run::shard).toList()));
-        handlers.on(TransferCalls.SIZES, (site, ask) -> sizesOf(run, ask.shards()));
+        handlers.on(
+                TransferCalls.SIZES, (site, ask) -> run.sizesOf(ask.shards()).thenApply(TransferCalls.Sizes::new));
         answer(handlers, TransferCalls.INVENTORY, ask -> inventory(run, salvage.unclaimed(), ask));
         salvage.start();
     }
@@ -186,28 +186,16 @@ public final class Transfers implements ShardCopier {
 
     private static Inventory inventory(LocalReplica run, Set<Shard> unclaimed, AskInventory ask) {
         boolean isSameRun = ask.run() == run.voice().run();
-        List<Held> held = (unclaimed.isEmpty() ? run.shards() : run.allShards())
-                .stream()
-                        .filter(it -> it.state() != ShardState.PURGED || unclaimed.contains(it.shard()))
-                        .filter(it -> ask.after().isEmpty()
+        List<Held> held = run
+                .shards(it -> (it.state() != ShardState.PURGED || unclaimed.contains(it.shard()))
+                        && (ask.after().isEmpty()
                                 || it.shard().compareTo(ask.after().get()) > 0)
-                        .filter(it -> !isSameRun
-                                || it.state().isSealed()
-                                || !ask.since().covers(run.lastLogged(it.shard())))
-                        .limit(SHARDS_PER_PAGE)
-                        .map(it -> new Held(it.shard(), it.state(), it.table()))
-                        .toList();
+                        && (!isSameRun || it.state().isSealed() || !ask.since().covers(run.lastLogged(it.shard()))))
+                .stream()
+                .limit(SHARDS_PER_PAGE)
+                .map(it -> new Held(it.shard(), it.state(), it.table()))
+                .toList();
         return new Inventory(run.vector(), held, held.size() == SHARDS_PER_PAGE);
-    }
-
-    /** One after another, so that streams find the workers free. */
-    private static CompletableFuture<TransferCalls.Sizes> sizesOf(LocalReplica run, List<Shard> shards) {
-        List<Long> sizes = new ArrayList<>();
-        return Async.repeatWhile(
-                        () -> sizes.size() < shards.size(),
-                        () -> run.sizesOf(shards.subList(sizes.size(), shards.size()))
-                                .thenAccept(sizes::addAll))
-                .thenApply(done -> new TransferCalls.Sizes(sizes));
     }
 
     private Usage usageOf(List<Long> groups) {
