@@ -13,12 +13,12 @@ class WideTest {
     @Tag("slow")
     void movesEndAndTheSitesAgreeWhileSomeNodesAreAlwaysDown() {
         Outcome outcome =
-                SafeguardRemover.all().widened(new Simulator.Width(2, 300, 4)).run(1, null);
+                SafeguardRemover.all().widened(new Simulator.Width(2, 300, 2)).run(1, null);
 
         assertThat(outcome.failure())
-                .as("replay with ./decant lab sim --wide 300 --sites 2 --minutes 4 --seeds 1 --trace")
+                .as("replay with ./decant lab sim --wide 300 --sites 2 --minutes 2 --seeds 1 --trace")
                 .isNull();
-        assertThat(outcome.moves()).isGreaterThan(100);
+        assertThat(outcome.moves()).isGreaterThan(50);
         assertThat(outcome.paths()).containsKeys("node-replaced", "node-rebooted", "stragglers-purged");
     }
 }

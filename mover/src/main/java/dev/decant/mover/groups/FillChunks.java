@@ -68,11 +68,23 @@ public final class FillChunks {
                 loads ? baselineOf(pass, from) : CompletableFuture.completedFuture(Optional.empty());
         return replicas.group(to.group())
                 .thenCompose(group -> replicas.usedBy(replicas.site(), group)
-                        .thenApply(holders -> new Receivers(to, holders, group.quorum(), 0)))
+                        .thenApply(holders ->
+                                new Receivers(to, holders, group.quorum(), 0, replicas.silentAmong(holders, to))))
                 .thenCombine(
                         baseline, (receivers, stable) -> new Send(from, receivers, range, reach, stable, true, pace))
-                .thenCompose(send -> replicas.atReader(from, turn, TransferCalls.SEND, send, () -> true))
+                .thenCompose(send -> order(send, turn))
                 .thenApply(sent -> new Chunk(sent.end(), sent.rows(), sent.bytes()));
+    }
+
+    private CompletableFuture<TransferCalls.Outcome> order(Send send, int turn) {
+        CompletableFuture<TransferCalls.Outcome> sent =
+                replicas.atReader(send.from(), turn, TransferCalls.SEND, send, () -> true);
+        replicas.store().loop().after(settings.limits().heartbeat(), () -> {
+            if (!sent.isDone()) {
+                replicas.probe(send.to().holders(), send.to().shard());
+            }
+        });
+        return sent;
     }
 
     /** What a quorum of every site has, and so needs to cross between none. */

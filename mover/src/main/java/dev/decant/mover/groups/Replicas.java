@@ -169,11 +169,25 @@ public final class Replicas {
         });
     }
 
+    /** By name, as far as it has noticed. */
+    List<String> silentAmong(List<Holder> holders, Shard shard) {
+        forgetOld(store.loop().nanos());
+        askSilent(holders, shard);
+        return holders.stream()
+                .filter(this::isSilent)
+                .map(it -> it.node().name())
+                .toList();
+    }
+
     /** Nobody waits for these answers. They tell when a node is back, and keep one that is paused from being waited for again. */
     private void askSilent(List<Holder> holders, Shard shard) {
+        probe(holders.stream().filter(this::isSilent).toList(), shard);
+    }
+
+    void probe(List<Holder> holders, Shard shard) {
         for (Holder holder : holders) {
             String node = holder.node().name();
-            if (isSilent(holder) && probed.add(node)) {
+            if (probed.add(node)) {
                 markOf(holder, shard).thenRun(() -> probed.remove(node));
             }
         }

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 
 /** What befalls a large cluster all the time, only far more often. No fault takes a second replica of a group in one site. */
 final class SteadyFaults {
+    static final String REPLACED = "node-replaced";
+
     private static final double DEAD_SHARE = 0.003;
     private static final Duration EACH_NODE_REBOOTS_EVERY = ofMinutes(60);
     private static final double CATALOGS_SHARE_OF_REBOOTS = 0.1;
@@ -63,7 +65,7 @@ final class SteadyFaults {
                                             .findFirst()
                                             .orElse(""),
                                     () -> {
-                                        watch.count("node-replaced");
+                                        watch.count(REPLACED);
                                         loseMachine(site);
                                         node.revive();
                                     });

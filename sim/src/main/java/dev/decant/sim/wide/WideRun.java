@@ -43,7 +43,18 @@ public final class WideRun {
     private static final List<Key> KEYS =
             IntStream.range(0, 32).mapToObj(number -> Key.of("k" + number)).toList();
 
-    private record MoverLimits(Duration replaceAfter) implements Limits {}
+    private record MoverLimits(Duration replaceAfter) implements Limits {
+        /** These tables stand for large ones, whose passes keep checkpoints. */
+        @Override
+        public long firstChunkBytes() {
+            return 1;
+        }
+
+        @Override
+        public long pageBytes() {
+            return 1;
+        }
+    }
 
     private record NodeLimits() implements StoreLimits {
         /** A digest that differs has its rows read again. With production's, that would be all of so small a table. */
@@ -101,7 +112,9 @@ public final class WideRun {
         world.runFor(length);
 
         areOperatorsDone = true;
-        world.runUntil(moves::haveEnded, Watch.PATIENCE.multipliedBy(2));
+        world.runUntil(
+                () -> moves.haveEnded() && checker.timesTaken(SteadyFaults.REPLACED) > 0,
+                Watch.PATIENCE.multipliedBy(2));
         moves.expectFewReadings();
         areClientsDone = true;
         long lastAnswer = world.timeline().now() + LEASE.toNanos();

@@ -55,6 +55,7 @@ final class Deliveries {
     }
 
     CompletableFuture<Void> deliver(Receivers to, Function<Holder, CompletableFuture<?>> send) {
+        silent.addAll(to.silent());
         List<Holder> prompt = to.holders().stream()
                 .filter(it -> !overdue.containsKey(it.node().name()))
                 .toList();

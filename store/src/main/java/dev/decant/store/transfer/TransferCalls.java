@@ -108,12 +108,18 @@ public final class TransferCalls {
     /**
      * @param needed how many of the holders must take each piece
      * @param run the only run of the holder that may, or 0 for any
+     * @param silent nodes that get no grace. Each of a table's many senders would else wait for a dead one, until it had found that out
      */
     public record Receivers(
             @Tag(1) Shard shard,
             @Tag(2) List<Holder> holders,
             @Tag(3) int needed,
-            @Tag(4) long run) {}
+            @Tag(4) long run,
+            @Tag(5) List<String> silent) {
+        public Receivers(Shard shard, List<Holder> holders, int needed, long run) {
+            this(shard, holders, needed, run, List.of());
+        }
+    }
 
     /**
      * @param baseline for a load: rows that were logged beyond it are logged by the receivers too. Absent for a verification
