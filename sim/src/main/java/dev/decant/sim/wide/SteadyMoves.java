@@ -51,7 +51,7 @@ final class SteadyMoves {
 
     /** Most tables are small, and a few lie in every group of their placement. */
     static int drawShards(SeededRandom random) {
-        return random.chance(0.04) ? 256 : random.oneOf(1, 2, 4, 8, 16, 32);
+        return random.chance(0.02) ? 256 : random.oneOf(1, 2, 4, 4, 8, 16);
     }
 
     void orderOneOf(List<String> tables) {
