@@ -143,7 +143,7 @@ final class ReplicaState {
     }
 
     ShardRecords records() {
-return records;
+        return records;
     }
 
     LogVector lastLogged(Shard shard) {
@@ -168,7 +168,7 @@ return records;
     }
 
     void put(ShardRecord changed) {
-        
+
         fills.replace(shard(changed.shard()), changed);
         records = records.with(changed);
         trimmed = trimmed.raise(changed.trimmed());
