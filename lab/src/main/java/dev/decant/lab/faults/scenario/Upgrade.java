@@ -16,8 +16,10 @@ public final class Upgrade {
         LocalCluster cluster = run.cluster();
         run.expect(cluster.processes().stream().noneMatch(cluster::isUpgraded), "it began on this release");
         run.rest();
-        run.sample();
-        upgrade(run);
+        new PatchesThroughAnUpgrade().around(run, () -> {
+            run.sample();
+            upgrade(run);
+        });
         run.expect(
                 cluster.processes().stream().allMatch(cluster::isUpgraded), "a process of the earlier release is left");
         int promoted = run.operators().promoted();
