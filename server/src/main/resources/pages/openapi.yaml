@@ -1513,7 +1513,6 @@ components:
         - {type: string, pattern: "^invalid-", title: "400", description: "The part that the code names is not well formed: `invalid-table`, `-key`, `-document`, `-body`, `-op`, `-query`, `-cursor`, `-limit`, `-segment`, `-shards` and so on."}
         - {const: malformed-request, title: "400", description: It is not HTTP/1.1.}
         - {const: unsupported-condition, title: "400", description: The call does not take this condition.}
-        - {const: invalid-ttl, title: "400", description: "It is no duration above zero, or not on a put."}
         - {const: unsupported-header, title: "400", description: The call cannot do what a header asks for.}
         - {const: unknown-placement, title: "400", description: No such placement takes tables.}
         - {const: same-shape, title: "400", description: The table has that placement and shard count already.}

@@ -79,7 +79,7 @@ abstract class DocumentCases {
         }
         api.send("PATCH", doc(table, "k") + "?ttl=1h", empty).expect(400, "invalid-query");
         api.send("PUT", doc(table, "k"), empty, "Idempotency-Key", "1").expect(400, "unsupported-header");
-        api.get("/v1/tables/strict/docs?prefix=a").expect(400, "invalid-query");
+        api.get("/v1/tables/strict/docs?prefix=a").expect(400, "invalid-prefix");
         api.get("/v1/tables/strict/docs?limit=1&limit=2").expect(400, "invalid-query");
         api.delete("/v1/tables/strict?retain").expect(400, "invalid-retain");
         api.post("/v1/plans", "{'kind':'rebalance','to':'cold'}").expect(400, "invalid-body");
@@ -263,7 +263,7 @@ abstract class DocumentCases {
                 op("put", table, "\\ud83c", "{}"),
                 op("put", table, "a", ofBytes(MIB + 1)),
                 op("put", table, "a", "7"),
-                op("patch", table, "a", "{}"),
+                op("merge", table, "a", "{}"),
                 "[{}]",
                 op("get", "missing", "a", "null"),
                 op("put", table, "\\u0061", "{'n':2}"),
