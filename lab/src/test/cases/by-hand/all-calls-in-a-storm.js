@@ -64,5 +64,6 @@ probe('all-calls-in-a-storm', async () => {
   for (const lastCheck of lastChecks.flat().filter(Boolean)) await lastCheck();
   if (checkFeeds) await checkFeeds(states);
   if (env.STEADY) check('no request fails', !tally['failed requests'], tally['failed requests']);
+  say(JSON.stringify(tally));
   judge();
 });

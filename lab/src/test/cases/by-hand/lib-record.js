@@ -20,10 +20,7 @@ function check(rule, holds, ...evidence) {
   if (broken[rule] <= 3) say(`BROKEN ${rule}:`, JSON.stringify(evidence).slice(0, 1500));
   return false;
 }
-function judge() {
-  say(JSON.stringify(Object.keys(tally).length > 90 ? `${Object.keys(tally).length} rules` : tally));
-  promise(!Object.keys(broken).length, `broken: ${JSON.stringify(broken)}`);
-}
+const judge = () => promise(!Object.keys(broken).length, `broken: ${JSON.stringify(broken)}`);
 
 /** The servers that clients use, by site. */
 const servers = {};
