@@ -74,9 +74,9 @@ async function inABatch(where, op, seconds) {
 const send = (...all) => (chance(0.25) ? inABatch : alone)(...all);
 const read = (where, table, key, atLeast) => insist(() => send(where, {op: 'get', table, key, atLeast}));
 const clocks = {};
-function noteClock(site, {headers, t0}) {
+function noteClock(site, {headers, t0, t1}) {
   const [stamp, micros] = headers['decant-clock']?.split('.') ?? [];
-  if (stamp) clocks[site] = () => `${stamp}.${+micros + Math.ceil((clock() - t0) * 1000)}`;
+  if (stamp && t1 - t0 < 20) clocks[site] = () => `${stamp}.${+micros + Math.ceil((clock() - t0) * 1000)}`;
 }
 async function reserve(site, {table, key}, proposal) {
   const answer = await insist(() => ask(site, 'POST', `/v1/tables/${table}/reservations/${encodeURIComponent(key)}${query({proposal})}`));
