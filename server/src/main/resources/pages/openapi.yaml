@@ -1073,6 +1073,37 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/sites/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      tags: [Sites]
+      operationId: addSite
+      parameters:
+        - {$ref: "#/components/parameters/time"}
+        - {name: dryRun, in: query, schema: {type: boolean}, description: Only check the call.}
+      summary: Add a site
+      description: It needs every site, and the new one's nodes must be running. The site is `joining` until it holds its tables. It may be repeated, also without a body.
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                nodes:
+                  type: array
+                  maxItems: 2000
+                  items: {type: object, required: [name, ring, address], properties: {name: {type: string}, ring: {type: string}, address: {type: string}, rack: {type: string}}}
+      responses:
+        "200":
+          description: A dry run has found nothing wrong.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sites"}}}
+        "202":
+          description: The site is added.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sites"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/retirements:
     post:
       tags: [Sites]
@@ -1350,7 +1381,7 @@ components:
             required: [name, state, replicatedUpTo]
             properties:
               name: {type: string}
-              state: {enum: [active, retiring, retired]}
+              state: {enum: [joining, active, retiring, retired]}
               hosts: {type: array, items: {type: string}, description: The placements for which sites without replicas use this one.}
               replicatedUpTo: {type: [string, "null"], format: date-time, description: What it acknowledged before then is in every other site.}
               replicationAgeMillis: {type: [integer, "null"], format: int64, description: "How long ago that was, whatever any wall clock shows. Null until it has been measured."}
@@ -1553,6 +1584,7 @@ components:
         - {const: no-destination, title: "409", description: No placement can take the tables.}
         - {const: placement-exists, title: "409", description: The name stands for another ring or profile.}
         - {const: placement-not-empty, title: "409", description: It still holds tables or retained copies.}
+        - {const: site-conflict, title: "409", description: "The site cannot be added: its name is retired, a retirement is under way, or it was added with other nodes."}
         - {const: site-silent, title: "409", description: "A retirement, or a change of a node, needs a site that is silent."}
         - {const: node-not-found, title: "404", description: No node has that name.}
         - {const: node-exists, title: "409", description: "The name is that of a node with another site, ring, rack or address."}

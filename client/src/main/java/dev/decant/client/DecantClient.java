@@ -104,6 +104,22 @@ public final class DecantClient {
         return transport.call(Request.post("retirements").body(new Retirement(sites)), Sites.class);
     }
 
+    /** Adds a site whose nodes are running. It needs every site, and the new one then joins in the background. */
+    public Call<Sites> addSite(String site, List<Sites.FirstNode> nodes) {
+        return putSite(site, nodes, false);
+    }
+
+    /** Fails as {@link #addSite} would, and changes nothing. */
+    public Call<Sites> checkSite(String site, List<Sites.FirstNode> nodes) {
+        return putSite(site, nodes, true);
+    }
+
+    private Call<Sites> putSite(String site, List<Sites.FirstNode> nodes, boolean dryRun) {
+        record Addition(List<Sites.FirstNode> nodes) {}
+        return transport.call(
+                Request.put("sites", site).query("dryRun", dryRun).body(new Addition(nodes)), Sites.class);
+    }
+
     /** Needs at least {@link #servers} and {@link #token}. */
     public static final class Builder {
         private final HttpClient.Builder http =

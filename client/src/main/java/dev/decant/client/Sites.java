@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record Sites(String site, List<Member> sites, List<String> waitingFor) {
 
     /**
-     * @param state {@code active}, {@code retiring} or {@code retired}
+     * @param state {@code joining}, {@code active}, {@code retiring} or {@code retired}
      * @param replicatedUpTo what it acknowledged before then is in every other site. Null if no such time is known
      * @param hosts the placements in some sites, for which the other sites use this one's replicas
      */
@@ -22,4 +22,11 @@ public record Sites(String site, List<Member> sites, List<String> waitingFor) {
             hosts = hosts == null ? List.of() : hosts;
         }
     }
+
+    /** A storage node of a site that is being added. Its address is {@code HOST:PORT}. */
+    public record FirstNode(
+            String name,
+            String ring,
+            String address,
+            @Nullable String rack) {}
 }

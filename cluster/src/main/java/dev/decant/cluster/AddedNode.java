@@ -2,10 +2,8 @@ package dev.decant.cluster;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.faults.WanProxy;
-import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.ProcessFiles;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceFiles;
@@ -84,32 +82,16 @@ record AddedNode(ClusterFolder folder, String site, String ring, Optional<String
     }
 
     private void writeFiles(Ring.Node node, ClusterProcess model, boolean isSecure) throws IOException {
-        ObjectNode config = (ObjectNode) Json.MAPPER.readTree(copyOf(model, StoreFiles.NODE_CONFIG, node));
-        config.put("name", node.name())
-                .put("site", site)
-                .put("ring", ring)
-                .put("rack", node.rack())
-                .put("address", node.calls())
-                .put("http", node.http())
-                .put("data", folder.data(node.name()).toString());
-        ProcessFiles files = new ProcessFiles()
-                .addJson(StoreFiles.NODE_CONFIG, config)
-                .add(
-                        ProcessFiles.ARGUMENTS,
-                        copyOf(model, ProcessFiles.ARGUMENTS, node)
-                                .replace("=" + model.address() + "\n", "=" + node.address() + "\n"));
-        if (isSecure) {
-            Credentials.keptIn(folder.secrets(), true)
-                    .authority()
-                    .orElseThrow()
-                    .certify(files, node.name(), node.address());
-        }
-        files.writeTo(folder.config(node.name()));
-    }
-
-    private String copyOf(ClusterProcess model, String file, Ring.Node node) throws IOException {
-        return Files.readString(folder.config(model.name()).resolve(file))
-                .replace("/conf/" + model.name() + "/", "/conf/" + node.name() + "/");
+        new CopiedFiles(folder, model, node.name(), node.address())
+                .write(
+                        StoreFiles.NODE_CONFIG,
+                        isSecure,
+                        config -> config.put("site", site)
+                                .put("ring", ring)
+                                .put("rack", node.rack())
+                                .put("address", node.calls())
+                                .put("http", node.http())
+                                .put("data", folder.data(node.name()).toString()));
     }
 
     /** A process must still find its cluster when it starts after all of the first nodes have been replaced. */

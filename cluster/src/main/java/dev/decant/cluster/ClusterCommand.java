@@ -93,6 +93,11 @@ public final class ClusterCommand {
         }
     }
 
+    @Command(name = "add-site", description = "Start a site of the same shape, and add it. It joins in the background.")
+    void addSite(@Parameters(paramLabel = "SITE") String site, @Mixin Dir dir) {
+        dir.cluster().addSite(site);
+    }
+
     @Command(name = "add-node", description = "Start an empty storage node, add it, and print its name.")
     void addNode(
             @Option(names = "--site", required = true, paramLabel = "SITE", description = "Its site.") String site,

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,22 @@ public record ClusterFile(
     ClusterFile withProcesses(List<ClusterProcess> members) {
         return new ClusterFile(
                 token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, linkPid, members);
+    }
+
+    ClusterFile withSite(String site) {
+        return new ClusterFile(
+                token,
+                ca,
+                placements,
+                Stream.concat(sites.stream(), Stream.of(site)).toList(),
+                delay,
+                lease,
+                catalogRing,
+                rings,
+                store,
+                cluster,
+                linkPid,
+                processes);
     }
 
     ClusterFile upgraded() {

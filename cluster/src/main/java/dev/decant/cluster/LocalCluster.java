@@ -3,6 +3,7 @@ package dev.decant.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.client.DecantClient;
+import dev.decant.client.Sites;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.faults.FaultSwitches;
 import dev.decant.cluster.faults.LoopbackAddresses;
@@ -252,6 +253,39 @@ public final class LocalCluster implements AutoCloseable {
                 .add(node.name(), site, ring, node.address() + ":" + Ring.INTERNODE_PORT, node.rack())
                 .execute();
         return node.name();
+    }
+
+    /** Starts a site like the first that serves, and returns once its nodes take calls. The cluster does not know of it yet. */
+    public void startSite(String site) {
+        if (file().predatesTheStore()) {
+            throw earlierRelease(dir());
+        }
+        String model = readyServerOutside(site).site();
+        // A command that failed half way can be given again.
+        ClusterFile.update(
+                folder.clusterFile(),
+                file -> file.sites().contains(site) ? file : new AddedSite(folder, site, model).addTo(file));
+        processes().stream()
+                .filter(it -> it.site().equals(site) && it.pid() == 0)
+                .forEach(it -> start(it.name()));
+        processes(Role.STORAGE, site).forEach(startup::awaitCalls);
+    }
+
+    /** Starts a site, unless that has been done, and adds it. It joins in the background. */
+    public void addSite(String site) {
+        startSite(site);
+        List<Sites.FirstNode> nodes = processes(Role.STORAGE, site).stream()
+                .map(it -> new Sites.FirstNode(
+                        it.name(), requireNonNull(it.ring()), it.address() + ":" + Ring.INTERNODE_PORT, it.rack()))
+                .toList();
+        client(List.of(readyServerOutside(site))).addSite(site, nodes).execute();
+    }
+
+    private ClusterProcess readyServerOutside(String site) {
+        return processes(Role.SERVER).stream()
+                .filter(it -> !it.site().equals(site) && isReady(it.name()))
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("no API server of another site is ready"));
     }
 
     /** Until a storage node has caught up and votes, or a server or mover says that it is ready. */

@@ -175,6 +175,10 @@ public enum Safeguard {
     SETTLE_BEFORE_SWITCH,
     /** A site stops using another's replicas before any of its processes turns to a third's. {@code Hosts} */
     ONE_HOST_AT_A_TIME,
+    /** Nobody acts on a list of the sites that is older than a lease. {@code SiteRegistry} */
+    SITES_UNDER_LEASE,
+    /** A new site has all that an old one has of a storage before it takes that one's switch as its own. {@code SiteJoiner} */
+    NEW_SITE_COVERS,
     /** A site counts until the store exchanges nothing with it. {@code SiteFacts} */
     FENCE_BEFORE_RETIRING,
     /** In any of the sites that remain. {@code SiteFacts} */

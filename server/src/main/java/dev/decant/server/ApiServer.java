@@ -87,7 +87,7 @@ final class ApiServer implements ProcessRole {
                 new TokenRoutes(components.authorizer().tokens()),
                 new AuditRoutes(components.authorizer().audit()),
                 new StatusRoutes(loop, components.settings(), components.reports(), components.nodes(), role.repairs()),
-                new SiteRoutes(loop, components.settings(), components.reports(), role.repairs()),
+                new SiteRoutes(loop, components.settings(), components.reports(), role.repairs(), role.siteCommands()),
                 new NodeRoutes(components.settings(), components.nodes(), role.nodes()),
                 new GroupRoutes(components.settings(), components.nodes()),
                 new TopRoutes(role.usage()),

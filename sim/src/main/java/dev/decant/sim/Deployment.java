@@ -145,7 +145,11 @@ public final class Deployment {
         PlacementRegistry placements = new PlacementRegistry(ports, shape.limits());
         String site = world.sites().get(machine.site());
         return new Settings(
-                new SiteRegistry(ports, shape.limits(), site, world.sites()),
+                new SiteRegistry(
+                        ports,
+                        shape.limits(),
+                        site,
+                        world.nodes().founders().contains(site) ? world.nodes().founders() : world.sites()),
                 machine.toString(),
                 shape.lease(),
                 placements,

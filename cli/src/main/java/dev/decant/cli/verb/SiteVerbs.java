@@ -4,19 +4,24 @@ import static java.util.stream.Collectors.joining;
 
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Sites;
+import dev.decant.server.FoundingPlan;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "site", description = "List the sites, or give up one that is lost for good.", footer = """
+@Command(name = "site", description = "List the sites, add one, or give up one that is lost for good.", footer = """
 
         Examples:
           decant site list
-          decant site retire ap-south --dry-run""")
+          decant site add eu-north --nodes founding.json --wait
+                  decant site retire ap-south --dry-run""")
 public final class SiteVerbs {
     @Command(aliases = "ls", description = "List the sites, and up to when each one's writes are in all the others.")
     void list(@Mixin CommandSession session) {
@@ -25,6 +30,47 @@ public final class SiteVerbs {
             session.terminal().note("A retirement waits for " + String.join(", ", sites.waitingFor()) + ".");
         }
         session.show(sites, SiteVerbs::summary);
+    }
+
+    @Command(description = "Add a site whose processes are running. Needs every site.")
+    void add(
+            @Parameters(paramLabel = "SITE", description = "Its name.") String name,
+            @Option(
+                            names = "--nodes",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "A founding.json that was rendered with the site in the topology.")
+                    Path file,
+            @Option(names = "--wait", description = "Wait until it serves. Ctrl-C stops only the watching.")
+                    boolean waits,
+            @Mixin ProgressWatcher watch,
+            @Mixin ChangeSession change) {
+        List<Sites.FirstNode> nodes = StorageOptions.parse(file, FoundingPlan.class).nodes().stream()
+                .filter(it -> name.equals(it.site()))
+                .map(it -> new Sites.FirstNode(it.name(), it.ring(), it.address(), it.rack()))
+                .toList();
+        if (nodes.isEmpty()) {
+            throw ExitCode.USAGE.because(
+                    file + " has no node in " + name + ": add the site to the topology, and render again");
+        }
+        var client = change.client();
+        if (change.isDryRun()) {
+            client.checkSite(name, nodes).execute();
+        }
+        if (change.proceedsTo("add site " + name + " with " + Units.count(nodes.size(), "node"))) {
+            Sites added = client.addSite(name, nodes).execute();
+            change.show(
+                    !waits
+                            ? added
+                            : watch.until(
+                                    change.terminal(),
+                                    client.sites(),
+                                    now -> now.sites().stream()
+                                            .anyMatch(it -> it.name().equals(name)
+                                                    && !it.state().equals("joining")),
+                                    now -> new Reading("joining", null, null)),
+                    SiteVerbs::summary);
+        }
     }
 
     @Command(description = "Go on without these sites, for good. Needs all the others. Ctrl-C stops only the watching.")

@@ -102,7 +102,7 @@ final class StorageOptions {
         return parse(beside, FoundingPlan.class);
     }
 
-    private static <T> T parse(Path path, Class<T> type) {
+    static <T> T parse(Path path, Class<T> type) {
         try {
             return Json.read(Files.readAllBytes(path), type);
         } catch (IOException e) {

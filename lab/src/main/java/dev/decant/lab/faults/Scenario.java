@@ -15,11 +15,14 @@ import dev.decant.lab.faults.scenario.OrderedReads;
 import dev.decant.lab.faults.scenario.Overload;
 import dev.decant.lab.faults.scenario.PausedProcesses;
 import dev.decant.lab.faults.scenario.PlantedDifferences;
+import dev.decant.lab.faults.scenario.Rebalance;
 import dev.decant.lab.faults.scenario.RoundsUnderFaults;
 import dev.decant.lab.faults.scenario.SilentNode;
+import dev.decant.lab.faults.scenario.SiteAddition;
 import dev.decant.lab.faults.scenario.SiteReboot;
 import dev.decant.lab.faults.scenario.SiteRetirement;
 import dev.decant.lab.faults.scenario.Soak;
+import dev.decant.lab.faults.scenario.SomeSites;
 import dev.decant.lab.faults.scenario.StrandedWrites;
 import dev.decant.lab.faults.scenario.Upgrade;
 import java.util.List;
@@ -49,6 +52,7 @@ public enum Scenario {
     BAD_DISKS_WIDE(ScenarioClusterShape.WIDE, BadDisks::oneAtATime),
     TWO_BAD_DISKS(ScenarioClusterShape.REPLICAS, BadDisks::twoAtOnce),
     TWO_BAD_DISKS_WIDE(ScenarioClusterShape.WIDE, BadDisks::twoAtOnce),
+    REBALANCE(ScenarioClusterShape.WIDE, Rebalance::run),
     DEAD_DESTINATION(ScenarioClusterShape.RINGS, DestinationScenarios::dead),
     FULL_DESTINATION(ScenarioClusterShape.RINGS, DestinationScenarios::full),
     CUT(ScenarioClusterShape.REPLICAS, NetworkScenarios::cut),
@@ -59,6 +63,8 @@ public enum Scenario {
     READS(ScenarioClusterShape.REPLICAS, OrderedReads::run),
     FLAPPING(ScenarioClusterShape.RINGS, NetworkScenarios::flapping),
     CLOCKS(ScenarioClusterShape.RINGS, NetworkScenarios::clocks),
+    SOME_SITES(ScenarioClusterShape.SITES, SomeSites::run),
+    ADD_SITE(ScenarioClusterShape.SITES, SiteAddition::run),
     ROUNDS(ScenarioClusterShape.REPLICAS, RoundsUnderFaults::run),
     GROWING_RING(ScenarioClusterShape.RACKS, GrowingRing::run),
     NEW_MACHINES(ScenarioClusterShape.RACKS, NewMachines::run),
@@ -96,11 +102,14 @@ public enum Scenario {
 
     /** A table that needs a dead ring is down with it, so there the other tables stay away from the destination. */
     List<String> placements() {
+        if (this == SOME_SITES) {
+            return List.of("hot", SomeSites.PLACEMENT);
+        }
         return this == DEAD_DESTINATION || this == FULL_DESTINATION ? List.of("hot") : List.of("hot", "cold");
     }
 
     boolean needsMount() {
-        return this == FULL_DISK || this == FULL_DESTINATION;
+        return this == FULL_DISK || this == REBALANCE || this == FULL_DESTINATION;
     }
 
     @Override

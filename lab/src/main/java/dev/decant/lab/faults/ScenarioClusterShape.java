@@ -18,6 +18,8 @@ public enum ScenarioClusterShape {
     SECURE,
     /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
     SPARE_SITE,
+    /** Like {@link #REPLICAS}, for scenarios that leave it with more placements or sites than others expect. */
+    SITES,
     /** Like {@link #REPLICAS}, but brought up by the release before this one. */
     LAST_RELEASE;
 
@@ -38,6 +40,7 @@ public enum ScenarioClusterShape {
         return switch (this) {
             case REPLICAS, SECURE, LAST_RELEASE ->
                 shape.nodes(3).sharedRing(true).secure(this == SECURE);
+            case SITES -> shape.nodes(3).sharedRing(true).servers(form.of(1, 2)).movers(1);
             case RACKS ->
                 shape.sites(2)
                         .nodes(3)

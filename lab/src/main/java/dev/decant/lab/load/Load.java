@@ -105,10 +105,15 @@ public final class Load implements AutoCloseable {
 
     /** Returns when every site can use every table. */
     public void createTables() {
+        createTables(clients);
+    }
+
+    /** The same, for only these sites. */
+    public void createTables(List<Client> where) {
         RetryingCalls.forEach(shared(), CREATIONS_AT_ONCE, index -> {
             Table table = tables.get(index);
             String shape = "{\"placement\":\"%s\",\"shards\":%d}".formatted(table.placement(), table.shards());
-            return RetryingCalls.until(() -> inTurn(index)
+            return RetryingCalls.until(() -> where.get(index % where.size())
                     .site()
                     .call("PUT", path(index), shape)
                     .thenApply(answer -> unless(answer.ok(), answer)));
@@ -116,7 +121,7 @@ public final class Load implements AutoCloseable {
         RetryingCalls.forEach(
                 shared(),
                 CREATIONS_AT_ONCE,
-                index -> CompletableFuture.allOf(clients.stream()
+                index -> CompletableFuture.allOf(where.stream()
                         .map(client -> RetryingCalls.until(() -> client.site()
                                 .call("GET", path(index), "")
                                 .thenApply(answer -> unless(answer.json().hasNonNull("primary"), answer))))

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -138,28 +139,29 @@ public final class AgreementBoard {
     }
 
     public CompletableFuture<Map<String, RepairWatermark>> ofAllSites(Optional<Instant> askedAt) {
-        return of(settings.sites(), askedAt);
+        return of(settings::sites, askedAt);
     }
 
     public CompletableFuture<Map<String, RepairWatermark>> ofSite(String site, Optional<Instant> askedAt) {
-        return of(List.of(site), askedAt);
+        return of(() -> List.of(site), askedAt);
     }
 
     /** The time is taken before the age, so that their difference errs on the early side. */
-    private CompletableFuture<Map<String, RepairWatermark>> of(List<String> from, Optional<Instant> askedAt) {
-        return echoes().thenCompose(echoes -> {
-            long micros = askedAt.map(it -> 1000 * it.toEpochMilli()).orElseGet(store::micros);
-            return now().thenApply(now -> {
-                Map<String, RepairWatermark> all = new TreeMap<>();
-                for (Placement placement : placements()) {
-                    all.put(
-                            placement.name(),
-                            RepairWatermark.ofAll(flows(placement.name(), from)
-                                    .map(flow -> watermark(flow, echoes.apply(flow), now, micros))));
-                }
-                return all;
-            });
-        });
+    private CompletableFuture<Map<String, RepairWatermark>> of(Supplier<List<String>> from, Optional<Instant> askedAt) {
+        return echoes().thenCompose(echoes -> settings.ensureSites().thenApply(sure -> echoes))
+                .thenCompose(echoes -> {
+                    long micros = askedAt.map(it -> 1000 * it.toEpochMilli()).orElseGet(store::micros);
+                    return now().thenApply(now -> {
+                        Map<String, RepairWatermark> all = new TreeMap<>();
+                        for (Placement placement : placements()) {
+                            all.put(
+                                    placement.name(),
+                                    RepairWatermark.ofAll(flows(placement.name(), from.get())
+                                            .map(flow -> watermark(flow, echoes.apply(flow), now, micros))));
+                        }
+                        return all;
+                    });
+                });
     }
 
     private RepairWatermark watermark(Flow flow, Echo echo, Moment now, long micros) {

@@ -99,6 +99,7 @@ public final class BarrierRepair {
                             advancedAt = ports.loop().nanos();
                             ports.events().record(Event.TABLE_REPAIRED, table, id);
                         })))
+                .thenCompose(all -> settings.ensureSites())
                 .thenRun(() -> state = settings.sites().equals(sites) ? State.DONE : state);
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.port.Capacity.Disk;
+import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.row.PlacementName;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +16,6 @@ import java.util.Optional;
  * for nothing: it is retained. A ring that does not report its disks is taken to have room.
  */
 public final class DiskBudget {
-    /** Compaction needs room, and tables go on growing. */
-    private static final double SPARE = 0.15;
 
     private final Map<String, Long> used = new HashMap<>();
     private final Map<String, Long> free = new HashMap<>();
@@ -45,7 +44,8 @@ public final class DiskBudget {
     public long room(String placement) {
         String ring = PlacementName.parse(placement).ring();
         return capacity(placement)
-                .map(all -> (requireNonNull(free.get(ring)) - (long) (SPARE * all)) / requireNonNull(copies.get(ring)))
+                .map(all -> (requireNonNull(free.get(ring)) - (long) (Seating.Host.SPARE * all))
+                        / requireNonNull(copies.get(ring)))
                 .map(room -> Math.max(0, room - promised.getOrDefault(ring, 0L)))
                 .orElse(Long.MAX_VALUE);
     }

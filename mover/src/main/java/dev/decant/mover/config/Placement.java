@@ -37,6 +37,14 @@ public record Placement(String name, boolean cold, boolean closed, List<Long> gr
         return sites.isEmpty() || sites.contains(site);
     }
 
+    public boolean hasSitesOf(Placement other) {
+        return sites.containsAll(other.sites) && other.sites.containsAll(sites);
+    }
+
+    public boolean isLike(Placement other) {
+        return cold == other.cold && hasSitesOf(other);
+    }
+
     public Placement onlyIn(List<String> some) {
         return new Placement(name, cold, closed, groups, some);
     }

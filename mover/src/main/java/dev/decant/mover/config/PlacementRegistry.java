@@ -113,12 +113,14 @@ public final class PlacementRegistry {
         return known.values().stream().anyMatch(it -> it.name().equals(name) && it.closed());
     }
 
-    /** The open placement that is most like a closed one: by its short name, or else by its profile. */
+    /** The open placement that is most like a closed one: by its short name, or else by its profile. It is in no further site. */
     public Optional<String> standInFor(String closed) {
         Placement model = known.getOrDefault(closed, new Placement(closed, false, true));
-        return resolve(model.shortName())
-                .or(() -> opened().min(Comparator.comparing(it -> it.cold() != model.cold()))
-                        .map(Placement::name));
+        return opened().filter(it -> model.sites().isEmpty() || it.hasSitesOf(model))
+                .min(Comparator.<Placement, Boolean>comparing(it -> !it.hasSitesOf(model))
+                        .thenComparing(it -> !it.isCalled(model.shortName()))
+                        .thenComparing(it -> it.cold() != model.cold()))
+                .map(Placement::name);
     }
 
     /** What to tell an operator whose name does not {@link #resolve}. */

@@ -95,7 +95,8 @@ public final class FillChunks {
         }
         CompletableFuture<Optional<Baseline>> baseline = baselines.get(shard);
         if (baseline == null) {
-            baseline = Async.map(settings.sites(), site -> replicas.marks().ofUnsealed(site, shard))
+            baseline = settings.withEverySite(
+                            sites -> Async.map(sites, site -> replicas.marks().ofUnsealed(site, shard)))
                     .thenApply(quorums -> quorums.stream()
                             .flatMap(List::stream)
                             .map(it -> it.body().vector())

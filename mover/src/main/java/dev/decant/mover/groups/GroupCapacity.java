@@ -1,14 +1,12 @@
 package dev.decant.mover.groups;
 
-import dev.decant.mover.config.Placement;
-import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.Capacity;
 import dev.decant.protocol.port.NodeLoad;
+import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.SharedRounds;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Asks the nodes themselves. */
 public final class GroupCapacity implements Capacity {
@@ -33,10 +32,12 @@ public final class GroupCapacity implements Capacity {
 
     private final StoreClient store;
     private final String site;
+    private final Function<String, CompletableFuture<Seating>> seatings;
     private final SharedRounds<Long, Shard, Map<Shard, Long>> sizes =
             new SharedRounds<>(SHARDS_PER_CALL, this::sizesOf);
 
-    public GroupCapacity(StoreClient store) {
+    public GroupCapacity(StoreClient store, Function<String, CompletableFuture<Seating>> seatings) {
+        this.seatings = seatings;
         this.store = store;
         this.site = store.access().site();
     }
@@ -93,14 +94,14 @@ public final class GroupCapacity implements Capacity {
     /** The nodes that are away are taken to be like the others. */
     @Override
     public CompletableFuture<Capacity.Disk> disk(String placement) {
-        return MetadataReads.line(
-                        (from, limit) -> store.metadata().poll(PlacementRegistry.PARTITION, from, limit), placement)
-                .thenApply(row -> row.map(
-                                it -> Placement.of(placement, it.value()).groups())
-                        .orElse(List.of()))
-                .thenCompose(ids -> Async.forEach(ids, CALLS_AT_ONCE, store.directory()::group)
-                        .thenCompose(cached -> Async.map(ids, store.directory()::group))
-                        .thenCompose(groups -> disk(placement, ids, groups)));
+        return PlacementGroups.of(store, placement)
+                .thenCompose(
+                        groups -> disk(placement, groups.stream().map(Group::id).toList(), groups));
+    }
+
+    @Override
+    public CompletableFuture<Seating> seating(String placement) {
+        return seatings.apply(placement);
     }
 
     private CompletableFuture<Capacity.Disk> disk(String placement, List<Long> ids, List<Group> groups) {

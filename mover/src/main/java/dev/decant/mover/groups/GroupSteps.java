@@ -79,7 +79,9 @@ public final class GroupSteps implements StepWork {
                                 .thenCompose(opened -> carry(task, incarnation, handovers))
                                 .thenCompose(carried -> carryBack(task, incarnation));
                     case COPIED ->
-                        passBarriers(task, incarnation).thenCompose(passed -> carryAndRecordTerms(task, incarnation));
+                        settings.withEverySite(
+                                        sites -> passBarriers(task, incarnation).thenAccept(passed -> {}))
+                                .thenCompose(passed -> carryAndRecordTerms(task, incarnation));
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
                 };

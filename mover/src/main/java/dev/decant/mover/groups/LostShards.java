@@ -10,6 +10,7 @@ import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
@@ -120,6 +121,16 @@ public final class LostShards {
     /** Done when some replica of this site has each shard of the storage. Its neighbours copy it by themselves. */
     CompletableFuture<Void> restore(
             String table, TableIncarnation incarnation, Storage storage, BooleanSupplier wanted) {
+        return restore(table, incarnation, storage, Optional.empty(), wanted);
+    }
+
+    /** @param pace absent if clients wait for it */
+    CompletableFuture<Void> restore(
+            String table,
+            TableIncarnation incarnation,
+            Storage storage,
+            Optional<WorkPriority> pace,
+            BooleanSupplier wanted) {
         return Copies.forEachShard(
                 storage,
                 shard -> replicas.holderIn(settings.site(), shard).thenCompose(here -> {
@@ -131,7 +142,7 @@ public final class LostShards {
                         return copies.open(new Owner(table, incarnation.number()), storage);
                     }
                     return farHolder(shard)
-                            .thenCompose(far -> far.map(it -> copyFrom(it, shard, wanted))
+                            .thenCompose(far -> far.map(it -> copyFrom(it, shard, pace, wanted))
                                     .orElseGet(() -> fillAgain(table, incarnation, storage, shard, wanted)))
                             .thenRun(
                                     () -> ports.events().record(Event.SHARD_RESTORED, table, describe(storage, shard)));
@@ -161,7 +172,7 @@ public final class LostShards {
     }
 
     /** To one replica, so that the rows cross between the sites once. */
-    private CompletableFuture<Void> copyFrom(Holder far, Shard shard, BooleanSupplier wanted) {
+    CompletableFuture<Void> copyFrom(Holder far, Shard shard, Optional<WorkPriority> pace, BooleanSupplier wanted) {
         return replicas.marks().ofUnsealed(settings.site(), shard).thenCompose(quorum -> {
             Holder first = quorum.get(0).from();
             return Async.forEach(
@@ -171,7 +182,7 @@ public final class LostShards {
                             .run(
                                     it.from(),
                                     TransferCalls.RESTORE,
-                                    new TransferCalls.Restore(shard, it.from().equals(first) ? far : first),
+                                    new TransferCalls.Restore(shard, it.from().equals(first) ? far : first, pace),
                                     wanted));
         });
     }
@@ -187,23 +198,40 @@ public final class LostShards {
                 .distinct()
                 .filter(it -> !it.equals(storage))
                 .toList();
-        return Async.map(others, other -> isWhole(other, shard.range())).thenCompose(whole -> {
-            if (!whole.contains(true)) {
-                if (reported.add(shard)) {
-                    ports.events().record(Event.SHARD_LOST, table, describe(storage, shard));
-                }
-                throw new Unavailable("a disk that has " + describe(storage, shard)
-                        + ", which no site has any more, or else `decant repair reopen " + table + "`");
-            }
-            return copies.fillAgain(
-                    Copies.AFTER_LOSS,
-                    table,
-                    incarnation.top().order().moveId(),
-                    others.get(whole.indexOf(true)),
-                    storage,
-                    shard,
-                    wanted);
-        });
+        // Where every site holds the storage, the one that has a whole copy fills its own.
+        boolean hasGuests = settings.sitesOf(storage).size() < settings.sites().size();
+        return Async.map(others, other -> isWhole(other, shard.range()))
+                .thenCompose(here -> here.contains(true) || !hasGuests
+                        ? CompletableFuture.completedFuture(here)
+                        : Async.map(others, other -> fetch(other, shard.range(), wanted)))
+                .thenCompose(whole -> {
+                    if (!whole.contains(true)) {
+                        if (reported.add(shard)) {
+                            ports.events().record(Event.SHARD_LOST, table, describe(storage, shard));
+                        }
+                        throw new Unavailable("a disk that has " + describe(storage, shard)
+                                + ", which no site has any more, or else `decant repair reopen " + table + "`");
+                    }
+                    return copies.fillAgain(
+                            Copies.AFTER_LOSS,
+                            table,
+                            incarnation.top().order().moveId(),
+                            others.get(whole.indexOf(true)),
+                            storage,
+                            shard,
+                            wanted);
+                });
+    }
+
+    /** Says whether the copy is whole here, once it has got from the other sites the shards that it lacked. */
+    private CompletableFuture<Boolean> fetch(Storage copy, HashRange range, BooleanSupplier wanted) {
+        return Async.bestEffort(Async.forEach(
+                        Copies.shardsWithin(copy, range),
+                        Copies.SHARDS_AT_ONCE,
+                        shard -> farHolder(shard)
+                                .thenCompose(far -> far.map(it -> copyFrom(it, shard, Optional.empty(), wanted))
+                                        .orElseGet(Async::done))))
+                .thenCompose(fetched -> isWhole(copy, range));
     }
 
     private CompletableFuture<Boolean> isWhole(Storage storage, HashRange range) {

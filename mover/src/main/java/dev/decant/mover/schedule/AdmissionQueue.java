@@ -7,13 +7,18 @@ import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.row.Storage;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -22,11 +27,20 @@ import java.util.function.Consumer;
 /**
  * One mover's queue of the moves ordered in its site. Each destination ring has a
  * lane for large tables and one for the rest, each with so many under way, so that hours of copying never stand before
- * a move of seconds.
+ * a move of seconds. A move that needs a nearly full node takes up no room in its lane.
  */
 final class AdmissionQueue {
+    /** A node refuses a piece of a fill that would take it into its reserve. */
+    private static final int PIECE_BYTES = 16 << 20;
+
     private record Ticket(
-            String table, String placement, int priority, long orderedMicros, String moveId, long bytes) {}
+            String table,
+            String placement,
+            int priority,
+            long orderedMicros,
+            String moveId,
+            long bytes,
+            List<Storage.Run> runs) {}
 
     private record QueueKey(String ring, boolean large) {}
 
@@ -36,15 +50,50 @@ final class AdmissionQueue {
                 .thenComparingLong(Ticket::orderedMicros)
                 .thenComparing(Ticket::moveId));
         final Set<Ticket> underWay = new HashSet<>();
+
+        /** The groups with a node that refuses fills. */
+        final Set<Long> crowded = new HashSet<>();
+
+        final Set<String> looking = new HashSet<>();
         final int width;
 
         Lane(int width) {
             this.width = width;
         }
+
+        boolean isStalled(Ticket ticket) {
+            return !crowded.isEmpty() && ticket.runs.stream().anyMatch(it -> crowded.contains(it.group()));
+        }
+
+        /** Moves that are stalled fill the lane only for others of their kind. */
+        boolean hasRoomFor(Ticket ticket) {
+            return underWay.size() < width
+                    || (!crowded.isEmpty()
+                            && !isStalled(ticket)
+                            && underWay.stream().filter(it -> !isStalled(it)).count() < width);
+        }
+
+        Optional<Ticket> next() {
+            return queued.stream()
+                    .filter(it -> underWay.size() < width || !isStalled(it))
+                    .findFirst()
+                    .filter(this::hasRoomFor);
+        }
+
+        void note(Seating seating) {
+            for (Seating.Seats seats : seating.groups()) {
+                if (seats.hosts().stream().allMatch(it -> it.takes(PIECE_BYTES))) {
+                    crowded.remove(seats.group());
+                } else {
+                    crowded.add(seats.group());
+                }
+            }
+        }
     }
 
     private record Place(Ticket ticket, Lane lane) {}
 
+    private final ProtocolLoop loop;
     private final Limits limits;
 
     private final StorageSizer sizer;
@@ -52,7 +101,8 @@ final class AdmissionQueue {
     private final Map<String, Place> places = new HashMap<>();
     private final Map<QueueKey, Lane> lanes = new HashMap<>();
 
-    AdmissionQueue(Settings settings, StorageSizer sizer, Consumer<String> wake) {
+    AdmissionQueue(ProtocolLoop loop, Settings settings, StorageSizer sizer, Consumer<String> wake) {
+        this.loop = loop;
         this.limits = settings.limits();
 
         this.sizer = sizer;
@@ -64,9 +114,9 @@ final class AdmissionQueue {
      * table would overfill its destination.
      */
     CompletableFuture<Boolean> ask(String table, Order order) {
-        return place(table, order).thenCompose(place -> {
+        return place(table, order).thenApply(this::lookForStalled).thenCompose(place -> {
             Lane lane = place.lane();
-            if (!lane.underWay.contains(place.ticket()) && lane.underWay.size() >= lane.width) {
+            if (!lane.underWay.contains(place.ticket()) && !lane.hasRoomFor(place.ticket())) {
                 lane.queued.add(place.ticket());
                 return CompletableFuture.completedFuture(false);
             }
@@ -88,11 +138,28 @@ final class AdmissionQueue {
         Lane lane = place.lane();
         lane.queued.remove(place.ticket());
         lane.underWay.remove(place.ticket());
-        while (lane.underWay.size() < lane.width && !lane.queued.isEmpty()) {
-            Ticket next = lane.queued.pollFirst();
-            lane.underWay.add(next);
-            wake.accept(next.table());
+        refill(lane);
+    }
+
+    private void refill(Lane lane) {
+        for (Optional<Ticket> next = lane.next(); next.isPresent(); next = lane.next()) {
+            letIn(new Place(next.get(), lane));
+            wake.accept(next.get().table());
         }
+    }
+
+    /** Nobody waits for the look. */
+    private Place lookForStalled(Place place) {
+        Lane lane = place.lane();
+        String placement = place.ticket().placement();
+        if (lane.underWay.size() >= lane.width && lane.looking.add(placement)) {
+            sizer.seating(placement).thenAccept(seating -> {
+                seating.ifPresent(lane::note);
+                refill(lane);
+                loop.after(limits.lately(), () -> lane.looking.remove(placement));
+            });
+        }
+        return place;
     }
 
     private static void letIn(Place place) {
@@ -136,7 +203,8 @@ final class AdmissionQueue {
                         order.terms().priority(),
                         order.origin().micros(),
                         order.moveId(),
-                        bytes),
+                        bytes,
+                        order.target().orElseThrow().runs()),
                 lane);
         places.put(table, place);
         return place;

@@ -78,6 +78,7 @@ public final class MoveReconciler {
         CompletableFuture<TableFacts> loaded = catalogAccess
                 .catalog()
                 .load(job.table())
+                .thenCompose(facts -> settings.ensureSites().thenApply(sure -> facts))
                 .whenComplete((facts, failure) -> {
                     if (failure != null) {
                         job.retentions().interrupt();

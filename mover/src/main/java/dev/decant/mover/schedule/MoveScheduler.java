@@ -50,8 +50,8 @@ public final class MoveScheduler {
         this.limits = settings.limits();
         this.membership = membership;
         this.reconciler = reconciler;
-        this.admission =
-                new AdmissionQueue(settings, new StorageSizer(ports, limits, settings.placements()), this::wake);
+        this.admission = new AdmissionQueue(
+                ports.loop(), settings, new StorageSizer(ports, limits, settings.placements()), this::wake);
 
         this.gate = new ConcurrencyLimiter(limits::turnsAtOnce);
     }

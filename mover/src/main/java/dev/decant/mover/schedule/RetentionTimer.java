@@ -106,11 +106,13 @@ final class RetentionTimer {
         counts.values().forEach(count -> count.readable.interrupt());
     }
 
-    /** Not the storage of a creation that never ended, which this site may never have opened. */
+    /** Not the storage of a creation that never ended, which this site may never have opened, nor one whose sites are all retired. */
     private long probe(TableFacts facts, Order deletion, Count count, long wanted) {
         List<Storage> live = facts.incarnationOf(deletion.rank())
                 .flatMap(TableIncarnation::retained)
-                .map(it -> it.viewIn(settings.site()).live())
+                .map(it -> it.viewIn(settings.site()).live().stream()
+                        .filter(copy -> !settings.sitesOf(copy).isEmpty())
+                        .toList())
                 .orElse(List.of());
         long period = Math.max(
                 limits.firstRetentionCheckpoint().toMillis(),

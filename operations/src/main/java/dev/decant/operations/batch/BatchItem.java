@@ -49,16 +49,18 @@ record BatchItem(MovePlan.Move move, long bytes, Stage stage, String detail) {
 
     /** By table, and not by line: a plan that is applied again may have other comments, and must meet its own items. */
     MetadataRow toRow() {
+        RecordCodec.Out out = move.write(RecordCodec.out()).number(bytes).text(detail);
         return new MetadataRow(
-                move.table().name(),
-                stage.code(),
-                move.write(RecordCodec.out()).number(bytes).text(detail).seal());
+                move.table().name(), stage.code(), (move.runs().isEmpty() ? out : out.runs(move.runs())).seal());
     }
 
     static BatchItem of(MetadataRow line) {
-        return RecordCodec.read(
-                line.value(),
-                in -> new BatchItem(
-                        MovePlan.Move.read(in), in.number(), Coded.of(Stage.class, line.stamp()), in.text()));
+        return RecordCodec.read(line.value(), in -> {
+            MovePlan.Move move = MovePlan.Move.read(in);
+            long bytes = in.number();
+            String detail = in.text();
+            return new BatchItem(
+                    in.hasMore() ? move.withRuns(in.runs()) : move, bytes, Coded.of(Stage.class, line.stamp()), detail);
+        });
     }
 }

@@ -71,7 +71,8 @@ final class BatchItemExecutor {
                 line.placement(),
                 line.shards(),
                 new Order.Terms(line.retain(), line.hold(), line.priority(), header.name()),
-                Optional.of("batch " + header.name() + " " + header.digest()));
+                Optional.of("batch " + header.name() + " " + header.digest()),
+                line.runs());
     }
 
     private CompletableFuture<Seen> judge(BatchItem item, MoveStatus move, DesiredState desired) {

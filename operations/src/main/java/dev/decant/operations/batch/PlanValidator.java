@@ -10,6 +10,7 @@ import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
@@ -60,9 +61,23 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
             return object(
                     move, "table " + move.table().name() + " is moving already; wait for that move, or cancel it");
         }
-        return (from.hasShape(placement, shards) ? CompletableFuture.completedFuture(0L) : sizer.size(from))
+        boolean isThere = from.hasShape(placement, shards)
+                && (move.runs().isEmpty() || move.runs().equals(from.runs()));
+        return checkGroups(move, placement, sizer)
+                .thenCompose(checked -> isThere ? CompletableFuture.completedFuture(0L) : sizer.size(from))
                 .thenAccept(bytes ->
                         moves.add(new Checked(move.boundTo(incarnation.get()), from, placement, shards, bytes)));
+    }
+
+    private CompletableFuture<Void> checkGroups(MovePlan.Move move, String placement, StorageSizer sizer) {
+        return move.runs().isEmpty()
+                ? Async.done()
+                : sizer.seating(placement)
+                        .thenCompose(seating ->
+                                seating.orElseThrow(() -> new Unavailable("the groups of placement " + placement))
+                                                .hasAll(move.runs())
+                                        ? Async.done()
+                                        : object(move, "the groups are not all those of placement " + placement));
     }
 
     private CompletableFuture<Void> object(MovePlan.Move move, String why) {

@@ -1,7 +1,6 @@
 package dev.decant.operations.plan;
 
 import static java.util.Comparator.comparingDouble;
-import static java.util.Comparator.comparingLong;
 
 import dev.decant.mover.capacity.DiskBudget;
 import dev.decant.mover.capacity.HumanUnits;
@@ -10,7 +9,6 @@ import dev.decant.operations.plan.TableSurvey.Table;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.row.PlacementName;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,16 +39,25 @@ public final class MoveAdvisor {
         this.survey = survey;
         this.space = new DiskBudget(survey.placements(), survey.disks());
         survey.tables()
-                .forEach(table -> count(table.movingTo().orElse(table.primary().placement()), table.bytes()));
+                .forEach(table -> count(table.movingTo().orElse(table.primary()).placement(), table.bytes()));
     }
 
-    /** Evens out the rings of the placements of one profile, by their disks. To change a table's profile is to archive it. */
+    /**
+     * Evens out the rings of the placements that are alike, by their disks, and then the machines of each ring. To change a table's
+     * profile is to archive it, and only an operator changes its sites.
+     */
     public PlanProposal rebalance() {
-        for (boolean cold : List.of(false, true)) {
-            List<String> peers = open(placement -> placement.cold() == cold);
+        for (List<String> peers : survey.placements().stream()
+                .filter(it -> !it.closed())
+                .map(one -> open(one::isLike))
+                .distinct()
+                .toList()) {
             if (peers.size() == 1) {
-                proposal.note("%s is the only %s placement, so it has none to share with"
-                        .formatted(peers.get(0), cold ? "cold" : "hot"));
+                proposal.note("%s is the only %s placement%s, so it has none to share with"
+                        .formatted(
+                                peers.get(0),
+                                placement(peers.get(0)).cold() ? "cold" : "hot",
+                                placement(peers.get(0)).sites().isEmpty() ? "" : " in its sites"));
             } else if (oneOfEachRing(peers).size() == 1) {
                 proposal.note("%s share the disks of ring %s, so no move between them would free any"
                         .formatted(
@@ -64,6 +71,10 @@ public final class MoveAdvisor {
                 rebalance(peers);
             }
         }
+        survey.seatings().keySet().stream()
+                .map(MoveAdvisor::ringOf)
+                .distinct()
+                .forEach(ring -> new RingBalancer(survey, ring, proposal).evenOut(space));
         return proposal;
     }
 
@@ -112,26 +123,33 @@ public final class MoveAdvisor {
     }
 
     public PlanProposal archive(Duration idle, Optional<String> to) {
-        List<String> targets = to.map(this::requireOpen).map(List::of).orElseGet(() -> open(Placement::cold));
-        Predicate<Table> archived = table -> targets.contains(table.primary().placement())
-                || placementOf(table).cold();
+        Optional<String> named = to.map(this::requireOpen);
+        Predicate<Table> archived =
+                table -> named.equals(Optional.of(table.primary().placement()))
+                        || placementOf(table).cold();
         for (Table table : largestFirst(archived.negate().and(it -> it.idle().compareTo(idle) >= 0))) {
+            List<String> targets =
+                    named.map(List::of).orElseGet(() -> open(it -> it.cold() && it.hasSitesOf(placementOf(table))));
+            if (targets.isEmpty() && !open(Placement::cold).isEmpty()) {
+                proposal.note(table.name() + " is left out: no cold placement is in the same sites");
+                continue;
+            }
             proposeAny(table, targets, "idle for " + HumanUnits.roughly(table.idle()));
         }
         return proposal;
     }
 
-    /** To placements of the same profile, where there are any. */
+    /** To placements in the same sites, and of the same profile where there are any. */
     public PlanProposal drain(String name, Optional<String> to) {
         Placement drained = placement(name);
         if (to.map(this::placement).equals(Optional.of(drained))) {
             throw new RequestRefused(
                     RequestRefused.Kind.INVALID, "invalid-placement", "a placement cannot be drained into itself");
         }
-        List<String> alike = open(it -> !it.equals(drained) && it.cold() == drained.cold());
+        List<String> alike = open(it -> !it.equals(drained) && it.isLike(drained));
         List<String> targets = to.map(this::requireOpen)
                 .map(List::of)
-                .orElseGet(() -> alike.isEmpty() ? open(it -> !it.equals(drained)) : alike);
+                .orElseGet(() -> alike.isEmpty() ? open(it -> !it.equals(drained) && it.hasSitesOf(drained)) : alike);
         for (Table table : largestFirst(it -> placementOf(it).isCalled(name))) {
             proposeAny(table, targets, "from " + name);
         }
@@ -139,10 +157,7 @@ public final class MoveAdvisor {
     }
 
     private List<Table> largestFirst(Predicate<Table> wanted) {
-        List<Table> tables =
-                new ArrayList<>(survey.tables().stream().filter(wanted).toList());
-        tables.sort(comparingLong(Table::bytes).reversed().thenComparing(Table::name));
-        return tables;
+        return survey.largestFirst().stream().filter(wanted).toList();
     }
 
     private void proposeAny(Table table, List<String> targets, String why) {

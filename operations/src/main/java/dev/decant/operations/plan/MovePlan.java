@@ -7,16 +7,19 @@ import dev.decant.mover.config.Durations;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * A plan file, as docs/moving.md describes it.
@@ -32,9 +35,13 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
 
     // Parsed, a line or a word takes a hundred times the bytes of a short one, so the size of the text is no bound.
     private static final int MOST_LINES = 100_000;
-    private static final int MOST_WORDS = 8;
+    private static final int MOST_WORDS = 9;
 
-    /** One line. What is absent stays as it is. */
+    /**
+     * One line. What is absent stays as it is.
+     *
+     * @param runs the group of each shard, or none to have them chosen
+     */
     public record Move(
             int line,
             TableRef table,
@@ -42,15 +49,37 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
             Optional<Integer> shards,
             Duration retain,
             boolean hold,
-            int priority) {
+            int priority,
+            List<Storage.Run> runs) {
+        public Move(
+                int line,
+                TableRef table,
+                Optional<String> placement,
+                Optional<Integer> shards,
+                Duration retain,
+                boolean hold,
+                int priority) {
+            this(line, table, placement, shards, retain, hold, priority, List.of());
+        }
+
+        public Move withRuns(List<Storage.Run> chosen) {
+            return new Move(line, table, placement, shards, retain, hold, priority, chosen);
+        }
 
         /** The same line, for this table alone and no later one of its name. */
         public Move boundTo(TableIncarnation incarnation) {
             return new Move(
-                    line, TableRef.of(table.name(), incarnation.number()), placement, shards, retain, hold, priority);
+                    line,
+                    TableRef.of(table.name(), incarnation.number()),
+                    placement,
+                    shards,
+                    retain,
+                    hold,
+                    priority,
+                    runs);
         }
 
-        /** Only for a line that is bound. */
+        /** Only for a line that is bound, and without its runs. */
         public RecordCodec.Out write(RecordCodec.Out out) {
             return out.number(line)
                     .text(table.name())
@@ -74,14 +103,17 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
         }
 
         private String canonical() {
-            return "%s %s %s %s %s %s\n"
+            return "%s %s %s %s %s %s%s\n"
                     .formatted(
                             table.incarnation().isEmpty() ? table.name() : table.name() + " " + table.id(),
                             placement.orElse("-"),
                             shards.orElse(0),
                             retain.toMillis(),
                             hold,
-                            priority);
+                            priority,
+                            runs.stream()
+                                    .map(it -> " " + it.firstShard() + ":" + it.group())
+                                    .collect(Collectors.joining()));
         }
     }
 
@@ -146,31 +178,55 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
         Move move(String table, List<String> words) {
             require(table.matches(NAME), "a line begins with a table's name, which matches " + NAME);
             Map<String, String> terms = new HashMap<>();
-            Set<String> known = new HashSet<>(List.of("placement", "shards", "retain", "hold", "priority", "id"));
+            Set<String> known =
+                    new HashSet<>(List.of("placement", "shards", "retain", "hold", "priority", "id", "groups"));
             for (String word : words) {
                 String[] parts = word.split("=", 2);
                 require(
                         parts.length == 2 && known.remove(parts[0]),
-                        "after the table write placement=, shards=, retain=, hold=, priority= or id=, each at most once");
+                        "after the table write placement=, shards=, groups=, retain=, hold=, priority= or id=, each at most once");
                 terms.put(parts[0], parts[1]);
             }
-            require(terms.containsKey("placement") || terms.containsKey("shards"), "give placement=, shards= or both");
+            require(
+                    terms.containsKey("placement") || terms.containsKey("shards") || terms.containsKey("groups"),
+                    "give placement=, shards= or both");
             // Lets an operator pick the moment of this table's switch. Off, since the move then never ends unattended.
             // Turn it on for a table that must be watched. Not measured; journal 0005.
             String hold = terms.getOrDefault("hold", "false");
             require(hold.matches("true|false"), "hold must be true or false");
             String priority = terms.getOrDefault("priority", "0");
             require(priority.matches("-?[0-9]"), "priority must be from -9 to 9");
+            Optional<Integer> given = Optional.ofNullable(terms.get("shards")).map(Parser::shards);
+            List<Storage.Run> runs = new ArrayList<>();
+            Optional<Integer> dealt = Optional.ofNullable(terms.get("groups")).map(text -> deal(text, runs));
+            require(
+                    given.isEmpty() || dealt.isEmpty() || given.equals(dealt),
+                    "the groups' shards must add up to shards=");
             return new Move(
                     line,
                     TableRef.parse(table, Optional.ofNullable(terms.get("id"))),
                     Optional.ofNullable(terms.get("placement")),
-                    Optional.ofNullable(terms.get("shards")).map(Parser::shards),
+                    given.or(() -> dealt),
                     Optional.ofNullable(terms.get("retain"))
                             .map(Durations::parse)
                             .orElse(USUAL_RETAIN),
                     hold.equals("true"),
-                    Integer.parseInt(priority));
+                    Integer.parseInt(priority),
+                    List.copyOf(runs));
+        }
+
+        /** Gives the number of shards. */
+        static int deal(String text, List<Storage.Run> runs) {
+            int first = 0;
+            for (String part : text.split(",", Storage.MOST_RUNS)) {
+                require(
+                        part.matches("[0-9a-f]{14}:[1-9][0-9]{0,4}"),
+                        "groups must be at most " + Storage.MOST_RUNS + " of GROUP:SHARDS, with commas between");
+                int colon = part.indexOf(':');
+                runs.add(new Storage.Run(first, HexFormat.fromHexDigitsToLong(part, 0, colon)));
+                first += Integer.parseInt(part.substring(colon + 1));
+            }
+            return shards(String.valueOf(first));
         }
 
         static int shards(String text) {

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What operators ask that takes a survey to answer. */
 public record PlanCommands(
@@ -24,8 +25,16 @@ public record PlanCommands(
     public record Proposed(String plan, int moves, long bytes, long seconds) {}
 
     public CompletableFuture<Proposed> propose(String kind, Function<MoveAdvisor, PlanProposal> advice) {
+        return propose(kind, advice, work -> CompletableFuture.completedFuture(work.get()));
+    }
+
+    /** @param aside runs the advice, which takes seconds on a large ring, and ends on the loop */
+    public CompletableFuture<Proposed> propose(
+            String kind,
+            Function<MoveAdvisor, PlanProposal> advice,
+            Function<Supplier<PlanProposal>, CompletableFuture<PlanProposal>> aside) {
         return surveyor.fresh()
-                .thenApply(survey -> advice.apply(new MoveAdvisor(survey)))
+                .thenCompose(survey -> aside.apply(() -> advice.apply(new MoveAdvisor(survey))))
                 .thenCompose(proposal -> seconds(proposal.moves(), proposal.bytes())
                         .thenApply(seconds -> {
                             String name = kind + "-" + STAMP.format(Instant.ofEpochMilli(loop.wallMicros() / 1000));

@@ -3,8 +3,10 @@ package dev.decant.operations.plan;
 import dev.decant.mover.config.Placement;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Capacity.Disk;
+import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.row.Storage;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,15 +16,20 @@ import java.util.Optional;
  *
  * @param disks by placement, for those that report them
  * @param storages how many copies each placement holds: primaries, targets, and those kept for a rollback
+ * @param seatings by placement, for those whose machines can differ
  */
 public record TableSurvey(
-        List<Table> tables, List<Placement> placements, Map<String, Disk> disks, Map<String, Integer> storages) {
+        List<Table> tables,
+        List<Placement> placements,
+        Map<String, Disk> disks,
+        Map<String, Integer> storages,
+        Map<String, Seating> seatings) {
 
-    /** @param movingTo the placement of its move, if it has one that is not yet promoted */
+    /** @param movingTo the target of its move, if it has one that is not yet promoted */
     public record Table(
             TableRef ref,
             Storage primary,
-            Optional<String> movingTo,
+            Optional<Storage> movingTo,
             long bytes,
             double requestsPerSecond,
             Duration idle) {
@@ -39,5 +46,11 @@ public record TableSurvey(
 
     public long bytesIn(String placement) {
         return tablesIn(placement).stream().mapToLong(Table::bytes).sum();
+    }
+
+    List<Table> largestFirst() {
+        return tables.stream()
+                .sorted(Comparator.comparingLong(Table::bytes).reversed().thenComparing(Table::name))
+                .toList();
     }
 }

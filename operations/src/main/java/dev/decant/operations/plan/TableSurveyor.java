@@ -17,6 +17,7 @@ import dev.decant.protocol.port.Capacity;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +138,16 @@ public final class TableSurveyor {
                 }));
     }
 
+    private CompletableFuture<Map<String, Seating>> seatings() {
+        Map<String, Seating> all = new TreeMap<>();
+        return Async.map(
+                        settings.placements().all(),
+                        placement -> sizer.seating(placement.name())
+                                .thenAccept(found -> found.filter(Seating::isMeasured)
+                                        .ifPresent(it -> all.put(placement.name(), it))))
+                .thenApply(asked -> all);
+    }
+
     private CompletableFuture<List<MetadataRow>> all(MetadataPartition partition) {
         return MetadataReads.all(ports, partition, settings.limits().partitionPageLines());
     }
@@ -143,6 +155,7 @@ public final class TableSurveyor {
     /** @param further tables that this site's directory may lack */
     private CompletableFuture<TableSurvey> take(Map<String, MetadataRow> atRest, List<String> further) {
         CompletableFuture<Map<String, Capacity.Disk>> disks = sizer.disks();
+        CompletableFuture<Map<String, Seating>> seatings = seatings();
         CompletableFuture<TableUsage.Readings> used = usage.read();
         return all(CatalogIndexes.DIRECTORY)
                 .thenCompose(listed -> used.thenCompose(readings -> {
@@ -162,10 +175,10 @@ public final class TableSurveyor {
                                             .map(it -> add(found, name, it))
                                             .orElseGet(
                                                     () -> catalog.load(name).thenCompose(facts -> add(found, facts))))
-                            .thenCombine(
+                            .thenCompose(measured -> seatings.thenCombine(
                                     disks,
-                                    (measured, known) -> new TableSurvey(
-                                            found.tables, settings.placements().all(), known, found.storages));
+                                    (seated, known) -> new TableSurvey(
+                                            found.tables, settings.placements().all(), known, found.storages, seated)));
                 }));
     }
 
@@ -197,7 +210,7 @@ public final class TableSurveyor {
                 primary,
                 top.reached(Step.PROMOTED)
                         ? Optional.empty()
-                        : Optional.of(top.order().target().orElse(primary).placement()),
+                        : Optional.of(top.order().target().orElse(primary)),
                 incarnation
                         .orders()
                         .get(incarnation.orders().size() - 1)
@@ -208,7 +221,7 @@ public final class TableSurveyor {
 
     /** A table with no use on record has been idle since its oldest known order. */
     private CompletableFuture<Void> measure(
-            Findings found, TableRef table, Storage primary, Optional<String> movingTo, long orderedMicros) {
+            Findings found, TableRef table, Storage primary, Optional<Storage> movingTo, long orderedMicros) {
         long idle =
                 ports.loop().wallMicros() - found.readings.lastUsedMicros().getOrDefault(table.name(), orderedMicros);
         return (found.isRough ? ports.capacity().roughSize(primary) : sizer.size(primary))

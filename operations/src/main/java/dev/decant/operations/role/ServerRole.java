@@ -52,6 +52,7 @@ public final class ServerRole {
     private final RepairRequests repairs;
     private final TableUsage usage;
     private final SiteRegistry sites;
+    private final SiteCommands siteCommands;
     private final List<PeriodicTask> routines = new ArrayList<>();
 
     private final PlacementRegistry placements;
@@ -64,6 +65,7 @@ public final class ServerRole {
     public ServerRole(Ports ports, Settings settings, StoreClient client) {
         Limits limits = settings.limits();
         sites = settings.siteRegistry();
+        siteCommands = new SiteCommands(client, sites);
         routines.add(sites.routine(limits::serversSitePoll));
         String run = HeartbeatTable.newRun(ports, settings.name());
         BatchingDelay batchingDelay = new BatchingDelay(limits::serversBatchDelay);
@@ -90,7 +92,7 @@ public final class ServerRole {
 
         placements = settings.placements();
         routines.add(placements.routine());
-        routines.add(new PeriodicTask(ports, limits::placementPoll, client.directory()::hearOfSuccessors));
+        routines.add(new PeriodicTask(ports, limits::placementPoll, client::hearNews));
 
         nodes = new NodeChanges(client);
         reopener = new ShardReopener(replicas, settings, catalogAccess.catalog());
@@ -109,7 +111,12 @@ public final class ServerRole {
 
     public void start() {
         routines.forEach(PeriodicTask::start);
-        lease.start();
+        // A view that it loaded while its site was joining would never be announced as stale.
+        sites.whenActive().thenRun(() -> {
+            if (placements.routine().isStarted()) {
+                lease.start();
+            }
+        });
     }
 
     public boolean isReady() {
@@ -165,6 +172,10 @@ public final class ServerRole {
 
     public SiteRegistry sites() {
         return sites;
+    }
+
+    public SiteCommands siteCommands() {
+        return siteCommands;
     }
 
     public PlanCommands plans() {

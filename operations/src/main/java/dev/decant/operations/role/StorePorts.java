@@ -2,6 +2,7 @@ package dev.decant.operations.role;
 
 import dev.decant.mover.groups.GroupCapacity;
 import dev.decant.mover.groups.GroupRows;
+import dev.decant.mover.nodes.Seatings;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WakeupChannel;
 import dev.decant.store.catalog.StoreClient;
@@ -15,7 +16,7 @@ public final class StorePorts {
                 store.loop(),
                 store.metadata(),
                 new GroupRows(store.rows()),
-                new GroupCapacity(store),
+                new GroupCapacity(store, new Seatings(store)::of),
                 wakeup,
                 store.events());
     }

@@ -1,5 +1,6 @@
 package dev.decant.operations.tables;
 
+import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
@@ -40,6 +41,7 @@ public final class MoveCommands {
     private final CatalogAccess catalogAccess;
     private final TableCommandQueue commandQueue;
     private final StatusReporter statuses;
+    private final StorageSizer sizer;
     private final Settings settings;
 
     public MoveCommands(Ports ports, Settings settings, CatalogAccess catalogAccess, TableCommandQueue commandQueue) {
@@ -47,6 +49,7 @@ public final class MoveCommands {
         this.catalogAccess = catalogAccess;
         this.commandQueue = commandQueue;
         this.statuses = new StatusReporter(ports, settings);
+        this.sizer = new StorageSizer(ports, settings.limits(), settings.placements());
         this.settings = settings;
     }
 
@@ -75,7 +78,7 @@ public final class MoveCommands {
                                                     facts,
                                                     answerKey,
                                                     earlier,
-                                                    () -> place(
+                                                    () -> enqueue(
                                                             facts,
                                                             newMove(
                                                                     table.name(),
@@ -84,7 +87,27 @@ public final class MoveCommands {
                                                                     request,
                                                                     id,
                                                                     commandQueue.origin(by, key)),
-                                                            Step.QUEUED)))));
+                                                            request.runs())))));
+        });
+    }
+
+    /** @param runs the groups that a plan has chosen, or none */
+    private CompletableFuture<MoveStatus> enqueue(TableFacts facts, Order move, List<Storage.Run> runs) {
+        Storage made = move.target().orElseThrow();
+        return (runs.isEmpty() ? sizer.seat(made, move.from()) : requireGroups(made.withRuns(runs)))
+                .thenCompose(seated -> place(facts, move.withTarget(seated), Step.QUEUED));
+    }
+
+    /** The table may have gone to another placement since its plan was checked. */
+    private CompletableFuture<Storage> requireGroups(Storage made) {
+        return ports.capacity().seating(made.placement()).thenApply(seating -> {
+            if (!seating.hasAll(made.runs())) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.INVALID,
+                        "invalid-placement",
+                        "the groups are not all those of placement " + made.placement());
+            }
+            return made;
         });
     }
 
@@ -263,7 +286,8 @@ public final class MoveCommands {
         if (!incarnation.top().reached(Step.PROMOTED)) {
             throw notPromoted(incarnation.top());
         }
-        if (primary.hasShape(placement, shards)) {
+        if (primary.hasShape(placement, shards)
+                && (request.runs().isEmpty() || request.runs().equals(primary.runs()))) {
             throw new RequestRefused(
                     RequestRefused.Kind.INVALID,
                     "same-shape",

@@ -17,6 +17,7 @@ import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.sites.SiteFact;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,10 +48,19 @@ final class StatusReporter {
         return move.thenApply(latest -> new TableStatus(
                 TableRef.of(facts.table(), incarnation.number()),
                 incarnation.primary(),
-                incarnation.storages(settings.sites()),
+                incarnation.storages(purging(incarnation.top())),
                 latest,
                 wasNeverServed(incarnation),
                 incarnation.separator()));
+    }
+
+    /** A site that was added later has no part in a purge that was over by then. */
+    private List<String> purging(OrderState order) {
+        return settings.sites().stream()
+                .filter(site -> !settings.siteRegistry().facts().hasReached(site, SiteFact.Stage.ADDED)
+                        || order.confirmations().stream()
+                                .anyMatch(it -> it.site().equals(site)))
+                .toList();
     }
 
     /** In a retired site no lost fact comes back, so the lack of one proves nothing. */
@@ -62,7 +72,7 @@ final class StatusReporter {
     /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */
     CompletableFuture<MoveStatus> ofMove(TableFacts facts, OrderState order) {
         OrderState move = facts.asShown(order, settings.sites());
-        boolean active = facts.isLatest(move.rank(), settings.sites()) && !move.isPurgedIn(settings.sites());
+        boolean active = facts.isLatest(move.rank(), settings.sites()) && !move.isPurgedIn(purging(move));
         CompletableFuture<List<String>> noted = active
                 ? notes.about(move).exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
@@ -78,7 +88,7 @@ final class StatusReporter {
     }
 
     private MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, Prefill passes) {
-        boolean purged = move.isPurgedIn(settings.sites());
+        boolean purged = move.isPurgedIn(purging(move));
         boolean driven = facts.isLatest(move.rank(), settings.sites());
         Storage from = from(facts, move).orElseThrow();
         return new MoveStatus(

@@ -64,7 +64,11 @@ public final class TableCommandQueue {
     private CompletableFuture<TableFacts> withPrimary(TableFacts facts) {
         return settings.siteRegistry().isRetiredHere()
                 ? CompletableFuture.completedFuture(facts)
-                : new FirstPromotion(loop, settings, catalogAccess.factWriter()).makeUp(facts);
+                : (facts.current().filter(it -> it.primary().isEmpty()).isPresent()
+                                ? settings.ensureSites()
+                                : Async.done())
+                        .thenCompose(
+                                sure -> new FirstPromotion(loop, settings, catalogAccess.factWriter()).makeUp(facts));
     }
 
     /** Only spares this server's own clients a race. Orders from other servers are settled by rank. */

@@ -1,5 +1,6 @@
 package dev.decant.operations.tables;
 
+import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
@@ -37,6 +38,7 @@ public final class TableCommands {
     private final TableCommandQueue commandQueue;
     private final KeyedAnswers answers;
     private final StatusReporter statuses;
+    private final StorageSizer sizer;
 
     public TableCommands(Ports ports, Settings settings, TableCommandQueue commandQueue) {
         this.ports = ports;
@@ -44,6 +46,7 @@ public final class TableCommands {
         this.commandQueue = commandQueue;
         this.answers = commandQueue.answers();
         this.statuses = new StatusReporter(ports, settings);
+        this.sizer = new StorageSizer(ports, settings.limits(), settings.placements());
     }
 
     /** With an idempotency key, a repeat that comes after the table was deleted does not create it again. */
@@ -190,8 +193,9 @@ public final class TableCommands {
                 origin);
         // There is nothing to copy, but MIRRORING must be confirmed: a racing creation may already hold writes.
         Step first = Safeguard.CREATION_CONFIRMS_MIRRORING.holds() ? Step.MIRRORING : Step.PROMOTED;
-        return commandQueue
-                .place(facts, order.withVersionFloor(request.versionFloor()), first)
+        return sizer.seat(order.target().orElseThrow(), Optional.empty())
+                .thenCompose(seated -> commandQueue.place(
+                        facts, order.withTarget(seated).withVersionFloor(request.versionFloor()), first))
                 .thenCompose(statuses::ofTable)
                 .thenApply(it -> new Created(it, true));
     }

@@ -76,7 +76,7 @@ class MoveAdvisorTest {
         tables.add(new TableSurvey.Table(
                 TableRef.of("leaves", 1),
                 new Storage("s", "hot", 1),
-                Optional.of("hot-new"),
+                Optional.of(new Storage("t", "hot-new", 1)),
                 10 * GB,
                 0,
                 Duration.ZERO));
@@ -138,7 +138,7 @@ class MoveAdvisorTest {
     }
 
     private MoveAdvisor advisor() {
-        return new MoveAdvisor(new TableSurvey(tables, placements, disks, Map.of()));
+        return new MoveAdvisor(new TableSurvey(tables, placements, disks, Map.of(), Map.of()));
     }
 
     /** Through the file, as an operator would get them. */

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -97,5 +99,23 @@ class MovePlanTest {
         String plan = "# Split it.\r\nreviews shards=4\r\n";
 
         assertThat(MovePlan.parse("\ufeff" + plan)).isEqualTo(MovePlan.parse(plan));
+    }
+
+    @Test
+    void readsTheGroupsOfALine() {
+        MovePlan plan = MovePlan.parse("a groups=0000000000000a:3,0000000000000b:1");
+        assertThat(plan.moves().get(0).runs()).containsExactly(new Storage.Run(0, 10), new Storage.Run(3, 11));
+        assertThat(plan.moves().get(0).shards()).contains(4);
+        assertThat(plan.name()).isNotEqualTo(MovePlan.parse("a shards=4").name());
+        assertThat(List.of(
+                        "",
+                        "a:4",
+                        "0000000000000a:3",
+                        "0000000000000a:0",
+                        "0000000000000a:4,",
+                        "0000000000000a:4 shards=8",
+                        "0000000000000a:1,".repeat(2047) + "0000000000000a:1"))
+                .allSatisfy(bad ->
+                        assertThat(MovePlan.parse("a groups=" + bad).problems()).hasSize(1));
     }
 }

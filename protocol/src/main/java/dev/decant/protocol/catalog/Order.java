@@ -95,6 +95,10 @@ public record Order(
         return new Order(rank, kind, from, target, terms, origin, spared, micros);
     }
 
+    public Order withTarget(Storage other) {
+        return new Order(rank, kind, from, Optional.of(other), terms, origin, spared, versionFloor);
+    }
+
     public String moveId() {
         return rank.moveId();
     }

@@ -84,7 +84,7 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
     }
 
     /** A promotion that replaces no storage is only confirmed. */
-    boolean hasSwitched(String site) {
+    public boolean hasSwitched(String site) {
         // An order of a release before 0.3.0 has no groups, and counted as switched from its expiry on.
         boolean isOnGroups = order.target().filter(it -> !it.runs().isEmpty()).isPresent();
         return (reached(Step.EXPIRED) && !(isOnGroups && Safeguard.OWN_SWITCH.holds()))

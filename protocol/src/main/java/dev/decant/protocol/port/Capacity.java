@@ -20,4 +20,7 @@ public interface Capacity {
     CompletableFuture<List<NodeLoad>> follow(BackgroundPolicy policy);
 
     CompletableFuture<Disk> disk(String placement);
+
+    /** As of a few seconds ago. It does not wait long for a node or a site that is silent. */
+    CompletableFuture<Seating> seating(String placement);
 }

@@ -48,11 +48,19 @@ public record Storage(String id, String placement, int shards, List<Run> runs, S
                 .mapToObj(i ->
                         new Run(i * shards / count, groups.get(Math.floorMod((long) id.hashCode() + i, groups.size()))))
                 .toList();
-        return new Storage(id, placement, shards, dealt, separator);
+        return withRuns(dealt);
     }
 
     public Storage withSeparator(String other) {
         return new Storage(id, placement, shards, runs, other);
+    }
+
+    public Storage withRuns(List<Run> dealt) {
+        return new Storage(id, placement, shards, dealt, separator);
+    }
+
+    public int shardsInRun(int run) {
+        return (run + 1 < runs.size() ? runs.get(run + 1).firstShard : shards) - runs.get(run).firstShard;
     }
 
     /** The index of the run that holds the hash. */

@@ -7,7 +7,7 @@ import dev.decant.protocol.support.RecordCodec;
 import java.util.List;
 
 /**
- * One site's word, for good, on retiring others.
+ * One site's word, for good, on retiring others, or on how far it has come with joining them.
  *
  * @param leaving sorted, and never the site itself
  */
@@ -18,7 +18,13 @@ public record SiteFact(String site, Stage stage, List<String> leaving) {
         /** It will give them up, and follows no word of theirs about sites any more. */
         AGREED(1),
         /** Its storage nodes exchange nothing with theirs. */
-        FENCED(2);
+        FENCED(2),
+        /** It has been added to a running cluster, which had retired them before. So it begins behind their fence. */
+        ADDED(3),
+        /** It was added, has copied the tables once, and is to be waited for. */
+        COUNTED(4),
+        /** It was added, and serves. */
+        ACTIVE(5);
 
         private final int code;
 

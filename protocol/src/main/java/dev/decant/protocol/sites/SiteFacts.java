@@ -21,15 +21,39 @@ import java.util.stream.Stream;
  * <p>So nobody goes on without a site while a purge could still reach it, or its facts could reach them. That needs no
  * majority: two sides that retire each other become two clusters, and neither can harm the other.
  *
- * @param all the configured sites, retired or not
+ * @param all the configured sites and the added ones, retired or not
  */
 public record SiteFacts(String site, List<String> all, List<SiteFact> facts) {
 
     SiteFacts with(Collection<SiteFact> more) {
+        List<SiteFact> merged =
+                Stream.concat(facts.stream(), more.stream()).distinct().toList();
+        // Only some configurations list an added site, and all processes must have the sites in one order.
+        List<String> added = merged.stream()
+                .filter(it -> it.stage().compareTo(Stage.ADDED) >= 0)
+                .map(SiteFact::site)
+                .distinct()
+                .sorted()
+                .toList();
         return new SiteFacts(
                 site,
-                all,
-                Stream.concat(facts.stream(), more.stream()).distinct().toList());
+                Stream.concat(all.stream().filter(it -> !added.contains(it)), added.stream())
+                        .toList(),
+                merged);
+    }
+
+    public boolean hasReached(String other, Stage stage) {
+        return facts.stream()
+                .anyMatch(it -> it.site().equals(other) && it.stage().compareTo(stage) >= 0);
+    }
+
+    public boolean isJoining(String other) {
+        return hasReached(other, Stage.ADDED) && !hasReached(other, Stage.ACTIVE);
+    }
+
+    /** Moves do not wait for a new site while it makes its first copy, which may take days. */
+    boolean counts(String other) {
+        return other.equals(site) || !hasReached(other, Stage.ADDED) || hasReached(other, Stage.COUNTED);
     }
 
     /** It only grows. */

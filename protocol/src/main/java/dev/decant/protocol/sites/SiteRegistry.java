@@ -2,20 +2,28 @@ package dev.decant.protocol.sites;
 
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.support.SharedRounds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The sites, as one process knows them. One that is behind waits for more sites than it must, which is safe. */
+/**
+ * The sites, as one process knows them. One that has missed a retirement waits for more sites than it must, which is safe. One that
+ * has missed an addition waits for too few. So whoever acts on "every site has" first makes sure that its list is no older than a
+ * lease, and a new site lets a lease pass before it looks at the tables.
+ */
 public final class SiteRegistry {
     static final MetadataPartition FACTS = MetadataPartition.everywhere("sites");
     /** Empty, until another site writes there that this one is retired. */
@@ -26,6 +34,11 @@ public final class SiteRegistry {
     private final Ports ports;
     private final ProtocolLimits limits;
 
+    private final CompletableFuture<Void> active = new CompletableFuture<>();
+    private final SharedRounds<String, String, Void> renewals =
+            new SharedRounds<>(Integer.MAX_VALUE, (one, all) -> renew());
+    private OptionalLong renewedNanos = OptionalLong.empty();
+    private long renewedMicros;
     private SiteFacts known;
     private List<String> remaining;
     private boolean loaded;
@@ -74,6 +87,35 @@ public final class SiteRegistry {
         return loaded ? CompletableFuture.completedFuture(null) : refresh();
     }
 
+    /** Done once this site is known to be one that serves: at the first read, unless it has been added and is still joining. */
+    public CompletableFuture<Void> whenActive() {
+        return active;
+    }
+
+    /** Afterwards the list has every site that this one's catalog had counted a lease before this call. */
+    public CompletableFuture<Void> ensureWithin(Duration lease) {
+        boolean holds = renewedNanos.isPresent()
+                && ports.loop().nanos() - renewedNanos.getAsLong() < lease.toNanos()
+                && ports.loop().wallMicros() - renewedMicros < lease.toNanos() / 1000;
+        return holds || !Safeguard.SITES_UNDER_LEASE.holds() ? Async.done() : renewals.join("", "");
+    }
+
+    private CompletableFuture<Void> renew() {
+        long nanos = ports.loop().nanos();
+        long micros = ports.loop().wallMicros();
+        return MetadataReads.all(ports, FACTS, limits.partitionPageLines()).thenAccept(rows -> {
+            learn(rows);
+            renewedNanos = OptionalLong.of(nanos);
+            renewedMicros = micros;
+        });
+    }
+
+    /** Writes how far a new site has come. Done once every site's catalog has that. */
+    public CompletableFuture<Void> announce(String site, SiteFact.Stage stage) {
+        return record(List.of(new SiteFact(site, stage, stage == SiteFact.Stage.ADDED ? known.retired() : List.of())))
+                .thenCompose(written -> settle());
+    }
+
     /** Whether this site has heard that the others go on without it. */
     public boolean isRetiredHere() {
         return notice.isPresent();
@@ -86,6 +128,9 @@ public final class SiteRegistry {
         }
         if (isRetiredHere()) {
             throw new Unavailable("site " + known.site() + " is retired, and can only be exported: use another");
+        }
+        if (!active.isDone()) {
+            throw new Unavailable("site " + known.site() + " is still joining: use another");
         }
     }
 
@@ -114,7 +159,7 @@ public final class SiteRegistry {
         return ports.metadata().write(FACTS, rows).thenRun(() -> learn(rows));
     }
 
-    CompletableFuture<Void> settle() {
+    public CompletableFuture<Void> settle() {
         return MetadataReads.all(
                         (from, limit) -> ports.metadata().settle(FACTS, from, limit), limits.partitionPageLines())
                 .thenAccept(this::learn);
@@ -131,12 +176,17 @@ public final class SiteRegistry {
                 .thenAccept(notices -> {
                     notice = notice.or(() -> notices.stream().findFirst().map(SiteFact::of));
                     loaded = true;
+                    if (!known.isJoining(known.site())) {
+                        active.complete(null);
+                    }
                 });
     }
 
     private void learn(List<MetadataRow> rows) {
         known = known.with(rows.stream().map(SiteFact::of).toList());
         List<String> retired = known.retired();
-        remaining = known.all().stream().filter(it -> !retired.contains(it)).toList();
+        remaining = known.all().stream()
+                .filter(it -> !retired.contains(it) && known.counts(it))
+                .toList();
     }
 }

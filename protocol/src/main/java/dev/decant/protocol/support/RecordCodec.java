@@ -104,12 +104,13 @@ public final class RecordCodec {
                 number(SEPARATOR_FOLLOWS).text(value.separator());
             }
             if (!value.runs().isEmpty()) {
-                number(0)
-                        .list(
-                                value.runs(),
-                                (each, run) -> each.number(run.firstShard()).number(run.group()));
+                number(0).runs(value.runs());
             }
             return number(value.shards());
+        }
+
+        public Out runs(List<Storage.Run> runs) {
+            return list(runs, (each, run) -> each.number(run.firstShard()).number(run.group()));
         }
 
         public <T> Out list(Collection<T> values, BiConsumer<Out, T> each) {
@@ -188,8 +189,12 @@ public final class RecordCodec {
             if (shards != 0) {
                 return new Storage(id, placement, shards).withSeparator(separator);
             }
-            List<Storage.Run> runs = list(each -> new Storage.Run(each.integer(), each.number()));
+            List<Storage.Run> runs = runs();
             return new Storage(id, placement, integer(), runs).withSeparator(separator);
+        }
+
+        public List<Storage.Run> runs() {
+            return list(each -> new Storage.Run(each.integer(), each.number()));
         }
 
         public <T> List<T> list(Function<In, T> each) {

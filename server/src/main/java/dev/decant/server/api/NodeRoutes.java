@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The storage nodes of every site that is not retired, as this site hears of them, and adding, draining and removing them. */
 public record NodeRoutes(Settings settings, NodeMonitor monitor, NodeChanges changes) implements RouteGroup {
-    private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
-    private static final String DRY_RUN = "dryRun";
+    static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
+    static final String DRY_RUN = "dryRun";
     private static final String ACCEPT_LOSS = "acceptLoss";
 
     record WantedNode(String site, String ring, String address, String rack) {
@@ -111,7 +111,7 @@ public record NodeRoutes(Settings settings, NodeMonitor monitor, NodeChanges cha
                                 it.stranded())));
     }
 
-    private static boolean flag(ApiCall call, String name) {
+    static boolean flag(ApiCall call, String name) {
         String value = call.query(name).orElse("false");
         if (!value.matches("true|false")) {
             throw Problem.invalid("invalid-query", name + " must be true or false");

@@ -32,7 +32,12 @@ public record PlanRoutes(PlanCommands plans) implements RouteGroup {
 
     private CompletableFuture<Reply> propose(ApiCall call) {
         Goal goal = call.body(Goal.class);
-        return plans.propose(goal.kind(), advice(goal)).thenApply(proposed -> Reply.json(200, proposed));
+        return plans.propose(
+                        goal.kind(),
+                        advice(goal),
+                        work -> CompletableFuture.supplyAsync(work)
+                                .whenCompleteAsync((done, failure) -> {}, plans.loop()))
+                .thenApply(proposed -> Reply.json(200, proposed));
     }
 
     private static Function<MoveAdvisor, PlanProposal> advice(Goal goal) {

@@ -1,9 +1,13 @@
 package dev.decant.server.api;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.agreement.RepairWatermark;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.role.SiteCommands;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.sites.SiteFacts;
 import dev.decant.protocol.support.Async;
@@ -14,6 +18,7 @@ import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import dev.decant.server.monitoring.SiteReports;
+import dev.decant.store.format.NodeRef;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -22,9 +27,33 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Listing the sites, and retiring some for good. */
-public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs)
+/** Listing the sites, adding one, and retiring some for good. */
+public record SiteRoutes(
+        ProtocolLoop loop, Settings settings, SiteReports reports, RepairRequests repairs, SiteCommands commands)
         implements RouteGroup {
+
+    private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,62}";
+    private static final int MOST_NODES = 2000;
+
+    record FirstNode(String name, String ring, String address, String rack) {
+        NodeRef in(String site) {
+            if (name == null || !name.matches(NodeRoutes.NAME)) {
+                throw new IllegalArgumentException("a node's name must match " + NodeRoutes.NAME);
+            }
+            NodeRoutes.WantedNode checked = new NodeRoutes.WantedNode(site, ring, address, rack);
+            return new NodeRef(name, site, ring, checked.rack(), address);
+        }
+    }
+
+    record WantedSite(List<FirstNode> nodes) {
+        WantedSite {
+            nodes = requireNonNullElse(nodes, List.of());
+            if (nodes.size() > MOST_NODES || nodes.stream().anyMatch(Objects::isNull)) {
+                throw new IllegalArgumentException(
+                        "give \"nodes\": at most " + MOST_NODES + " of the site's storage nodes");
+            }
+        }
+    }
 
     record WantedRetirement(List<String> sites) {
         WantedRetirement {
@@ -54,7 +83,29 @@ public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports repor
                 "/v1/sites",
                 Role.READER,
                 call -> settings.siteRegistry().refresh().thenCompose(read -> list(200, call.sentAt())));
+        routes.put("/v1/sites/{name}", Role.OPERATOR, this::add)
+                .withQuery(NodeRoutes.DRY_RUN)
+                .actingOnEveryRepeat();
         routes.post("/v1/retirements", Role.OPERATOR, this::retire);
+    }
+
+    private CompletableFuture<Reply> add(ApiCall call) {
+        String site = call.path("name");
+        if (!site.matches(NAME)) {
+            throw Problem.invalid("invalid-site", "a site's name must match " + NAME);
+        }
+        Optional<Instant> sentAt = call.sentAt();
+        boolean isDryRun = NodeRoutes.flag(call, NodeRoutes.DRY_RUN);
+        return commands.add(site, nodesOf(site, call.body(WantedSite.class)), isDryRun)
+                .thenCompose(added -> list(isDryRun ? 200 : 202, sentAt));
+    }
+
+    private static List<NodeRef> nodesOf(String site, WantedSite wanted) {
+        try {
+            return wanted.nodes().stream().map(it -> it.in(site)).toList();
+        } catch (IllegalArgumentException e) {
+            throw Problem.invalid("invalid-body", requireNonNull(e.getMessage()));
+        }
     }
 
     /** The order would wait safely, but it cannot be taken back, and would take effect whenever a cut heals. */
@@ -90,7 +141,9 @@ public record SiteRoutes(ProtocolLoop loop, Settings settings, SiteReports repor
         boolean retired = site.equals(facts.site())
                 ? settings.siteRegistry().isRetiredHere()
                 : facts.retired().contains(site);
-        String state = retired ? "retired" : facts.leaving().contains(site) ? "retiring" : "active";
+        String state = retired
+                ? "retired"
+                : facts.leaving().contains(site) ? "retiring" : facts.isJoining(site) ? "joining" : "active";
         return new ShownSite(
                 site,
                 state,

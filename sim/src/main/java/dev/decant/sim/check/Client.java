@@ -299,6 +299,7 @@ public final class Client {
         final History history;
         final History.Start start;
         final Object what;
+        final boolean wasActive;
         final long sentAt = world.timeline().now();
 
         Request(SimulatedProcess<ServerRole> server, String table, History.Start start, Object what) {
@@ -307,6 +308,8 @@ public final class Client {
             this.start = start;
             this.what = what;
             role = server.role();
+            wasActive = role.sites().whenActive().isDone()
+                    || world.nodes().founders().contains(role.sites().facts().site());
             history = invariantChecker.history(table);
         }
 
@@ -330,7 +333,7 @@ public final class Client {
                     failure.getMessage(), TableRef.named(table).notReady().getMessage());
             if (failure instanceof RequestRefused || (isNotReady && !mayFail)) {
                 history.notFound(start);
-            } else if (!mayFail && !(failure instanceof NotYet) && !history.mayMeetDeletion(start)) {
+            } else if (!mayFail && wasActive && !(failure instanceof NotYet) && !history.mayMeetDeletion(start)) {
                 throw new Violation(
                         "availability",
                         "at %s, %s",

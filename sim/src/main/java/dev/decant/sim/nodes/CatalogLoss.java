@@ -32,7 +32,7 @@ public record CatalogLoss(SimulatedStore store) {
     /** @param partitions those beside the tables' facts in which it may lose lines that no other site has */
     public boolean strike(int site, String partitions) {
         List<Trio> others = IntStream.range(0, store.sites().size())
-                .filter(it -> it != site)
+                .filter(it -> it != site && !store.isOutside(it))
                 .mapToObj(it -> store.trios().of(Group.CATALOG, it))
                 .toList();
         if (others.isEmpty()

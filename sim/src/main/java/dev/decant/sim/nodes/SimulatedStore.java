@@ -76,6 +76,11 @@ public final class SimulatedStore extends Backend {
     private final Function<Machine, EventListener> events;
     private long aheadMicros;
 
+    /** The last site, if the cluster is founded without it. */
+    private int latecomer = -1;
+
+    private boolean hasLatecomerJoined;
+
     public SimulatedStore(
             EventQueue timeline,
             SeededRandom random,
@@ -95,13 +100,41 @@ public final class SimulatedStore extends Backend {
         }
     }
 
+    /** Before {@link #found}. The last site's machines run, but it has to be added. */
+    public void leaveOutLastSite() {
+        latecomer = sites.size() - 1;
+    }
+
+    public List<String> founders() {
+        return latecomer < 0 ? sites : sites.subList(0, latecomer);
+    }
+
+    /** Whether the site was left out, and has not said yet that it is active. */
+    public boolean isOutside(int site) {
+        return site == latecomer && !hasLatecomerJoined;
+    }
+
+    public void latecomerJoins() {
+        hasLatecomerJoined = true;
+    }
+
+    public List<NodeRef> refsIn(String site) {
+        return nodes.stream()
+                .map(SimulatedNode::self)
+                .filter(it -> it.site().equals(site))
+                .toList();
+    }
+
     /** As {@code decant init} does. */
     public CompletableFuture<?> found() {
         Machine founder = new Machine("init", 0, timeline(), random(), trace());
         return new ClusterFounder(client(founder, network.endpoint(founder), events.apply(founder)))
                 .found(
-                        sites,
-                        nodes.stream().map(SimulatedNode::self).toList(),
+                        founders(),
+                        nodes.stream()
+                                .filter(it -> it.site() != latecomer)
+                                .map(SimulatedNode::self)
+                                .toList(),
                         CATALOG,
                         shape.placements().stream()
                                 .map(name -> new Placement(name, name.equals("cold"), false))
@@ -196,7 +229,7 @@ public final class SimulatedStore extends Backend {
             String waitingFor = node.machine().isCrashed()
                     ? "its start"
                     : waitingFor(node.node().report());
-            if (!waitingFor.isEmpty() && !node.isDead()) {
+            if (!waitingFor.isEmpty() && !node.isDead() && !isOutside(node.site())) {
                 return node + " waits for " + waitingFor;
             }
         }
@@ -272,7 +305,7 @@ public final class SimulatedStore extends Backend {
 
     @Override
     public boolean isAbandoned(int site) {
-        return trios.isAbandoned(site);
+        return trios.isAbandoned(site) || (isOutside(site) && isFenced(site));
     }
 
     /** A fence counts from when any disk has it. Says whether this one was news. */

@@ -173,7 +173,8 @@ public final class Trios implements Drive.Watcher {
 
     private void lookForFences(DiskImage catalog) {
         for (Row row : catalog.rows(Shard.ofCatalog(Group.CATALOG), new HashRange(FENCES, FENCES + 1))) {
-            if (store.fenceSeen(Tagged.decode(Charter.Fence.class, row.lineValue()))) {
+            if (!Lines.toMetadata(row).key().startsWith("+")
+                    && store.fenceSeen(Tagged.decode(Charter.Fence.class, row.lineValue()))) {
                 excuse();
             }
         }

@@ -60,7 +60,10 @@ final class LossesInMoves {
         this.traffic = traffic;
         emptiedCopies = random.oneOf(0.0, 0.0, 0.2, 0.5);
         forgottenPromotions = world.sites().size() == 1 ? 0 : random.oneOf(0.0, 0.0, 0.05, 0.5);
-        lostSites = world.sites().size() == 1 ? 0 : random.oneOf(0.0, 0.0, 0.0, 0.05);
+        lostSites = world.sites().size() == 1
+                        || world.nodes().isOutside(world.sites().size() - 1)
+                ? 0
+                : random.oneOf(0.0, 0.0, 0.0, 0.05);
     }
 
     void start() {

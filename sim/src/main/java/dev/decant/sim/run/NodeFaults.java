@@ -153,6 +153,7 @@ final class NodeFaults {
     private void die() {
         SimulatedNode node = anyNode();
         if (store.nodesOf(node.self().ring(), node.site()).stream().noneMatch(SimulatedNode::isDead)
+                && !store.isOutside(node.site())
                 && mayLose(member -> member.node().equals(node))) {
             node.die();
         }

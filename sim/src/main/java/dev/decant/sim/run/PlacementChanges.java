@@ -35,7 +35,7 @@ final class PlacementChanges {
     /** Before any fault, adds two placements that are in some sites only. Most moves then go to one of those. */
     void addSomeAbroad() {
         for (String ring : world.placements()) {
-            List<String> rest = new ArrayList<>(world.sites());
+            List<String> rest = new ArrayList<>(world.nodes().founders());
             List<String> sites = new ArrayList<>();
             for (int left = 1 + random.nextInt(rest.size() - 1); left > 0; left--) {
                 sites.add(rest.remove(random.nextInt(rest.size())));

@@ -60,6 +60,7 @@ final class Requests {
             "export",
             "add",
             "tables",
+            "add-site",
             "retire",
             "drain",
             "remove",
@@ -194,6 +195,8 @@ final class Requests {
             case "drain" -> ok(role.nodes().drain(words.word(1)).thenCompose(role.nodes()::order));
             case "remove" ->
                 ok(role.nodes().remove(words.word(1), words.has("accept-loss")).thenCompose(role.nodes()::order));
+            case "add-site" ->
+                ok(role.siteCommands().add(words.word(1), stage.world().nodes().refsIn(words.word(1)), false));
             case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
             case "drop" -> ok(role.tables().delete(tableIn(words), retain, words.option("key"), BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);

@@ -111,6 +111,7 @@ public final class Story {
             case "nodes" -> ending.eventually("P4", world.nodes()::unready);
             case "machines" -> ending.awaitMachines();
             case "document" -> ending.eventually("P1", () -> unread(words.word(2), words.word(3)));
+            case "site" -> ending.eventually("P4", ending::unjoined);
             case "table" -> ending.eventually("P4", this::unready);
             case "agreement" -> ending.eventually("P3", ending::disagreement);
             default -> ending.eventually("P4", () -> shortOf(words));

@@ -30,6 +30,9 @@ record StoryWorld(
         World world = empty(seed, sites, deploy);
         // Before the first pull, which may wait at its sender for long.
         WireTraps wire = new WireTraps(world.nodes());
+        if (deploy.has("without-last")) {
+            world.nodes().leaveOutLastSite();
+        }
         world.found();
 
         Limits limits = new StoryLimits(

@@ -36,6 +36,10 @@ import java.util.stream.Stream;
 /** The catalog's port, on the group that all sites share and on this site's own. */
 final class CatalogStore implements MetadataStore {
     private static final MetadataPartition FENCES = MetadataPartition.everywhere("fences");
+
+    /** Begins the key of an added site's part of the charter. It lies among the fences, which every node keeps reading. */
+    private static final String ADDITION = "+";
+
     private static final int PAGE_LINES = 1000;
 
     private final ProtocolLoop loop;
@@ -134,6 +138,17 @@ final class CatalogStore implements MetadataStore {
 
     @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
+        // It reads the fences as it ends, and may learn only then of a site that it has left out.
+        return charters.get()
+                .thenCompose(before -> settleAmongKnown(partition, from, limit)
+                        .thenCompose(lines ->
+                                charters.known().orElseThrow().catalogs().size()
+                                                == before.catalogs().size()
+                                        ? CompletableFuture.completedFuture(lines)
+                                        : settle(partition, from, limit)));
+    }
+
+    private CompletableFuture<List<MetadataRow>> settleAmongKnown(MetadataPartition partition, String from, int limit) {
         return read(
                 partition,
                 from,
@@ -148,9 +163,27 @@ final class CatalogStore implements MetadataStore {
     /** Reads the fences from this site's quorum, and adds them to the charter. */
     CompletableFuture<Charter> readFences() {
         return MetadataReads.all((from, limit) -> read(FENCES, from, limit), PAGE_LINES)
-                .thenApply(lines -> charters.learn(lines.stream()
-                        .map(it -> Tagged.decode(Charter.Fence.class, it.value()))
-                        .toList()));
+                .thenApply(lines -> {
+                    learnAdditions(lines);
+                    return charters.learn(lines.stream()
+                            .filter(it -> !it.key().startsWith(ADDITION))
+                            .map(it -> Tagged.decode(Charter.Fence.class, it.value()))
+                            .toList());
+                });
+    }
+
+    CompletableFuture<Void> hearOfSites() {
+        return MetadataReads.all(this::poll, FENCES, PAGE_LINES).thenAccept(this::learnAdditions);
+    }
+
+    private void learnAdditions(List<MetadataRow> lines) {
+        lines.stream()
+                .filter(it -> it.key().startsWith(ADDITION))
+                .forEach(it -> charters.learnSites(Tagged.decode(Charter.class, it.value())));
+    }
+
+    CompletableFuture<Void> writeAddition(String added, Charter part) {
+        return write(FENCES, List.of(new MetadataRow(ADDITION + added, 1, Tagged.encode(part))));
     }
 
     CompletableFuture<Void> writeFence(Charter.Fence fence) {

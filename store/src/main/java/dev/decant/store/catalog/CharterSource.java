@@ -80,7 +80,12 @@ public final class CharterSource {
             throw new Unavailable(
                     "it has met cluster %016x, but belongs to %016x".formatted(charter.cluster(), expected));
         }
+        if (known.isEmpty() && !charter.has(access.site())) {
+            throw new Unavailable("the cluster has no site %s, only %s: run decant site add"
+                    .formatted(access.site(), String.join(", ", charter.sites())));
+        }
         known = known.or(() -> Optional.of(charter));
+        learnSites(charter);
         learnHolders(charter.successors());
         return learn(charter.fences());
     }
@@ -93,9 +98,19 @@ public final class CharterSource {
     }
 
     public void learnHolders(List<Holder> holders) {
-        Charter before = known.orElseThrow();
-        Charter after = holders.isEmpty() ? before : before.withHolders(holders);
-        if (!after.equals(before)) {
+        if (!holders.isEmpty()) {
+            replace(known.orElseThrow().withHolders(holders));
+        }
+    }
+
+    void learnSites(Charter other) {
+        if (!other.sites().stream().filter(other::has).allMatch(known.orElseThrow()::has)) {
+            replace(known.orElseThrow().withSitesOf(other));
+        }
+    }
+
+    private void replace(Charter after) {
+        if (!after.equals(known.orElseThrow())) {
             known = Optional.of(after);
             listener.accept(after);
         }

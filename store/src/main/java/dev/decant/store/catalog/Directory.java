@@ -36,6 +36,7 @@ public final class Directory implements GroupViews {
     private static final MetadataPartition NEWS =
             MetadataPartition.everywhere("successors").keptFor(Duration.ofMinutes(1));
     private static final String FOUNDING = "-";
+    private static final String EXTENSION = "+";
     private static final int PAGE_LINES = 1000;
     private static final int WRITES_AT_ONCE = 32;
     private static final int SAMPLED_GROUPS = 16;
@@ -95,6 +96,11 @@ public final class Directory implements GroupViews {
     /** Whether any site may be using another's replicas. */
     CompletableFuture<Boolean> hasGuests() {
         return metadata.get().read(HOSTED, "", 1).thenApply(lines -> !lines.isEmpty());
+    }
+
+    /** As last heard, with only so many reads at a time. */
+    public CompletableFuture<List<Group>> groups(List<Long> ids) {
+        return Async.forEach(ids, 2 * WRITES_AT_ONCE, this::group).thenCompose(cached -> Async.map(ids, this::group));
     }
 
     /** Every server meets every dead node of its site. So the more groups it doubts, the less often it reads each. */
@@ -163,6 +169,8 @@ public final class Directory implements GroupViews {
             for (MetadataRow line : lines) {
                 if (line.key().equals(FOUNDING)) {
                     group = Tagged.decode(Group.class, line.value());
+                } else if (line.key().startsWith(EXTENSION)) {
+                    holders.addAll(Tagged.decode(Group.class, line.value()).holders());
                 } else {
                     holders.add(Tagged.decode(Holder.class, line.value()));
                 }
@@ -194,7 +202,11 @@ public final class Directory implements GroupViews {
      * the loser's may have been given tables by then.
      */
     public CompletableFuture<List<Long>> groupIdsFor(String placement) {
-        return ids(metadata.get()::read, groupsFor(placement));
+        return groupIdsFor(metadata.get()::read, placement);
+    }
+
+    public CompletableFuture<List<Long>> groupIdsFor(MetadataReads.Source source, String placement) {
+        return ids(source, groupsFor(placement));
     }
 
     /** Those in which the node has ever been named, and none of the catalog's. */
@@ -259,6 +271,19 @@ public final class Directory implements GroupViews {
                         group.holders(),
                         WRITES_AT_ONCE,
                         it -> index(replicasOf(it.node().name()), group.id())));
+    }
+
+    /** Gives a group its first holders in a new site. They are one line, so that nobody sees only some of the seats. */
+    CompletableFuture<Void> extend(Group part) {
+        return Async.forEach(
+                        part.holders(),
+                        WRITES_AT_ONCE,
+                        it -> index(replicasOf(it.node().name()), part.id()))
+                .thenCompose(listed -> metadata.get()
+                        .write(
+                                holdersOf(part.id()),
+                                List.of(new MetadataRow(EXTENSION + part.sites().get(0), 1, Tagged.encode(part)))))
+                .thenRun(() -> groups.computeIfPresent(part.id(), (same, known) -> known.merge(part.holders())));
     }
 
     CompletableFuture<Void> offer(Group group) {

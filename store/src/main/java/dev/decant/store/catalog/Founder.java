@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Makes a cluster, and the groups of its placements. Both need every node that they name, and may be repeated. */
 public final class Founder {
@@ -82,15 +81,12 @@ public final class Founder {
         return store.sites()
                 .thenApply(all -> among(all, only))
                 .thenCompose(sites -> store.nodes().open().thenCompose(nodes -> {
-                    GroupPlanner planner = new GroupPlanner(nodes, ring, sites);
-                    List<Group> groups = Stream.generate(() -> planner.plan(
-                                    store.loop().random().nextLong(Group.FIRST_DRAWN, 1L << 56),
-                                    placement,
-                                    cold,
-                                    sites))
-                            .map(it -> new Group(it.id(), placement, cold, it.seats(), it.holders(), only))
-                            .limit(planner.groupsWanted())
-                            .toList();
+                    List<Group> groups = new GroupPlanner(nodes, ring, sites)
+                            .planBeside(
+                                    List.of(),
+                                    new Group(0, placement, cold, 0, List.of(), only),
+                                    sites,
+                                    store.loop().random());
                     List<Holder> holders =
                             groups.stream().flatMap(it -> it.holders().stream()).toList();
                     return Async.map(
@@ -122,6 +118,43 @@ public final class Founder {
                                             .toList())))
                             .thenApply(offered -> groups.stream().map(Group::id).toList());
                 }));
+    }
+
+    /** Whether a placement should have more than so many groups, on a ring with so many nodes in its largest site. */
+    public static boolean isShort(int groups, int nodes) {
+        return groups < GroupPlanner.groupsWanted(nodes);
+    }
+
+    /** Records the further groups, like these, that a ring of those nodes should have. Nothing uses them until they are offered. */
+    public CompletableFuture<List<Group>> addGroups(List<Group> existing, List<NodeRef> nodes) {
+        Group model = existing.get(0);
+        return store.sites().thenCompose(all -> {
+            List<String> sites = all.stream().filter(model::isIn).toList();
+            if (sites.isEmpty()
+                    || sites.stream()
+                            .anyMatch(site -> nodes.stream()
+                                            .filter(it -> it.site().equals(site))
+                                            .count()
+                                    < model.seats())) {
+                throw new Unavailable("enough nodes in every site for a new group of placement " + model.placement());
+            }
+            List<Group> groups = new GroupPlanner(
+                            nodes, PlacementName.parse(model.placement()).ring(), sites)
+                    .planBeside(existing, model, sites, store.loop().random());
+            return Async.forEach(groups, CALLS_AT_ONCE, store.directory()::recordGroup)
+                    .thenApply(recorded -> groups);
+        });
+    }
+
+    /** Lets new storages use the group. It fails unless the group has a quorum in each of its sites. */
+    public CompletableFuture<Void> offer(Group group) {
+        return Async.map(
+                        group.sites().stream()
+                                .filter(it -> !store.charters().shutsOut(it))
+                                .toList(),
+                        site -> store.quorums()
+                                .askAll(group.id(), site, ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of())))
+                .thenCompose(voting -> store.directory().offer(group));
     }
 
     private static List<String> among(List<String> all, List<String> only) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -47,8 +48,28 @@ final class GroupPlanner {
 
     /** Enough to spread over twice as many nodes, and to give each of today's the same number. */
     int groupsWanted() {
-        int nodes = bySite.values().stream().mapToInt(List::size).max().orElseThrow();
+        return groupsWanted(bySite.values().stream().mapToInt(List::size).max().orElseThrow());
+    }
+
+    static int groupsWanted(int nodes) {
         return nodes % Group.FULL_SEATS == 0 ? 2 * nodes / Group.FULL_SEATS : nodes;
+    }
+
+    /** Counts the replicas of a group that is there already. */
+    private void count(Group group) {
+        group.sites()
+                .forEach(site -> group.latestIn(site)
+                        .forEach(it -> replicas.merge(it.node().name(), 1, Integer::sum)));
+    }
+
+    /** As many as the ring should have beyond those that it has. */
+    List<Group> planBeside(List<Group> existing, Group model, List<String> sites, RandomGenerator random) {
+        existing.forEach(this::count);
+        return Stream.generate(() ->
+                        plan(random.nextLong(Group.FIRST_DRAWN, 1L << 56), model.placement(), model.cold(), sites))
+                .map(it -> new Group(it.id(), it.placement(), it.cold(), it.seats(), it.holders(), model.only()))
+                .limit(Math.max(0, groupsWanted() - existing.size()))
+                .toList();
     }
 
     /** What a site has for itself alone: its catalog, and a ballot group for every three nodes of the ring. */
@@ -64,9 +85,22 @@ final class GroupPlanner {
     }
 
     Group plan(long id, String placement, boolean cold, List<String> sites) {
-        int seats = Math.min(
-                Group.FULL_SEATS,
-                bySite.values().stream().mapToInt(List::size).min().orElseThrow());
+        return plan(
+                id,
+                placement,
+                cold,
+                sites,
+                Math.min(
+                        Group.FULL_SEATS,
+                        bySite.values().stream().mapToInt(List::size).min().orElseThrow()));
+    }
+
+    /** The part of a group that lies in a new site. */
+    Group extend(Group group, String site) {
+        return plan(group.id(), group.placement(), group.cold(), List.of(site), group.seats());
+    }
+
+    private Group plan(long id, String placement, boolean cold, List<String> sites, int seats) {
         List<Holder> holders = new ArrayList<>();
         for (String site : sites) {
             List<NodeRef> chosen = new ArrayList<>();

@@ -86,7 +86,7 @@ public final class StoreClient {
         return catalog;
     }
 
-    private CatalogStore catalog() {
+    CatalogStore catalog() {
         return catalog;
     }
 
@@ -103,11 +103,16 @@ public final class StoreClient {
         return catalog.readFences();
     }
 
+    /** For a routine of a process that may have no other reason to look: it learns of added sites, and of replicas that have moved. */
+    public CompletableFuture<Void> hearNews() {
+        return CompletableFuture.allOf(directory.hearOfSuccessors(), catalog.hearOfSites());
+    }
+
     /** Those that are not fenced, read anew. */
     public CompletableFuture<List<String>> sites() {
         return readCharter()
                 .thenApply(charter -> charter.sites().stream()
-                        .filter(it -> !charter.isFenced(it, access.site()))
+                        .filter(it -> charter.has(it) && !charter.isFenced(it, access.site()))
                         .toList());
     }
 

@@ -2,6 +2,8 @@ package dev.decant.store.format;
 
 import dev.decant.protocol.port.Unavailable;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +47,20 @@ public record Charter(
             throw new Unavailable("the cluster has no site " + site + ", only " + String.join(", ", sites));
         }
         return number;
+    }
+
+    /** Not one whose adding was given up after it had got its number. */
+    public boolean has(String site) {
+        return sites.contains(site) && catalogs.stream().anyMatch(it -> it.id() == catalogOf(site));
+    }
+
+    /** With the sites that the other has besides, and their replicas of the catalog. */
+    public Charter withSitesOf(Charter other) {
+        Map<Long, Group> all = new TreeMap<>();
+        Stream.concat(catalogs.stream(), other.catalogs.stream())
+                .forEach(it -> all.merge(it.id(), it, (own, theirs) -> own.merge(theirs.holders())));
+        return new Charter(
+                cluster, other.sites.size() > sites.size() ? other.sites : sites, List.copyOf(all.values()), fences);
     }
 
     public boolean isFenced(String site, String seenFrom) {

@@ -79,6 +79,10 @@ record Dispatcher(
         if (head.cluster() != charter.cluster()) {
             throw new Unavailable("it belongs to another cluster");
         }
+        // Of two sides that have retired each other, one may have added a site since.
+        if (!charter.sites().contains(head.site())) {
+            throw new Unavailable("it has not heard of site " + head.site());
+        }
         if (charters.shutsOut(head.site())) {
             throw new Unavailable("site " + head.site() + " is retired");
         }

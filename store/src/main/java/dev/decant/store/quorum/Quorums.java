@@ -138,7 +138,10 @@ public final class Quorums {
         }
 
         void fail() {
-            String why = reasons.isEmpty() ? "a replica has started anew" : String.join("; ", reasons);
+
+            String why = holders.isEmpty()
+                    ? "it has no replicas yet"
+                    : reasons.isEmpty() ? "a replica has started anew" : String.join("; ", reasons);
             String ring =
                     holders.isEmpty() ? "" : " of ring " + holders.get(0).node().ring();
             quorum.completeExceptionally(new Unavailable("a quorum" + ring + " in " + site + " (" + why + ")"));

@@ -3,6 +3,7 @@ package dev.decant.store.transfer;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
@@ -36,8 +37,6 @@ import java.util.function.BooleanSupplier;
  * checkpoint could prove that, as the disk may have been put back since.
  */
 final class PieceReceiver {
-    /** A load leaves a twentieth of the disk, but no more than this, to clients' writes and to compaction. */
-    private static final long MOST_RESERVED = 10L << 30;
 
     private final Workbench bench;
     private final LocalReplica run;
@@ -241,7 +240,7 @@ final class PieceReceiver {
 
     private void requireRoom(long bytes) {
         Disks.Space space = bench.ports().disks().space();
-        long reserved = Math.min(MOST_RESERVED, (space.usedBytes() + space.freeBytes()) / 20);
+        long reserved = Seating.Host.reservedOf(space.usedBytes() + space.freeBytes());
         if (bytes > 0 && space.freeBytes() - bytes < reserved) {
             boolean isFull = space.freeBytes() < bench.limits().leastFreeBytes();
             throw new Unavailable("it has no room on its disk, which is %s: %d MiB are free"

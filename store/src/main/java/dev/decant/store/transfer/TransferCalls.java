@@ -270,7 +270,11 @@ public final class TransferCalls {
 
     public record Heads(@Tag(1) LogVector vector, @Tag(2) List<RowHead> heads) {}
 
-    public record Restore(@Tag(1) Shard shard, @Tag(2) Holder from) {}
+    /** @param pace absent if clients wait for it */
+    public record Restore(
+            @Tag(1) Shard shard,
+            @Tag(2) Holder from,
+            @Tag(3) Optional<WorkPriority> pace) {}
 
     /**
      * For the shards that are sealed, or have logged anything beyond the vector. If the replica is in another run by now, for

@@ -88,10 +88,9 @@ public final class Transfers implements ShardCopier {
             salvage.purgeIsOrdered(purge);
             return carrier.purge(purge, wanted);
         });
-        // Clients wait for it.
         desk.on(
                 TransferCalls.RESTORE,
-                (restore, wanted) -> new ShardCopy(bench, restore.from(), Optional.empty(), wanted)
+                (restore, wanted) -> new ShardCopy(bench, restore.from(), restore.pace(), wanted)
                         .of(restore.shard())
                         .thenApply(copied -> Outcome.DONE));
 
@@ -171,7 +170,7 @@ public final class Transfers implements ShardCopier {
                         it -> errands.run(
                                 neighbour,
                                 TransferCalls.RESTORE,
-                                new TransferCalls.Restore(it.shard(), from.self()),
+                                new TransferCalls.Restore(it.shard(), from.self(), Optional.empty()),
                                 from::isOpen)));
     }
 
