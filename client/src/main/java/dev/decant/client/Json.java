@@ -32,6 +32,9 @@ final class Json {
     /** Of a backslash, after which no escape begins, or of a character by its code. */
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:\\\\|u(\\p{XDigit}{4})?)");
 
+    /** Of a character that is no surrogate. */
+    private static final Pattern PLAIN_CODE = Pattern.compile("(?![dD][89a-fA-F])\\p{XDigit}{4}");
+
     static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     // The shared table of field names gives up when many collide in its hash, as a document's may.
                     .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
@@ -63,7 +66,17 @@ final class Json {
     }
 
     private static JsonParser parser(String json) throws IOException {
-        return MAPPER.createParser(json.contains("\\u") ? ESCAPE.matcher(json).replaceAll(Json::forJackson) : json);
+        return MAPPER.createParser(hasOddEscape(json) ? ESCAPE.matcher(json).replaceAll(Json::forJackson) : json);
+    }
+
+    /** It looks only where one may begin, as the pattern takes milliseconds to search a whole page. */
+    private static boolean hasOddEscape(String json) {
+        for (int at = json.indexOf("\\u"); at >= 0; at = json.indexOf("\\u", at + 2)) {
+            if (!PLAIN_CODE.matcher(json).region(at + 2, json.length()).lookingAt()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

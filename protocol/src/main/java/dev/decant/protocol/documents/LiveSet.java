@@ -64,6 +64,12 @@ public final class LiveSet {
 
     /** The storages share one order, so their pages merge up to where the shortest ends. */
     public CompletableFuture<KeyPage> scan(KeySpan span, int limit) {
+        if (storages.size() == 1) {
+            return ports.rows().scan(storages.get(0), span, limit).thenApply(page -> {
+                page.rows().forEach(row -> CorruptRow.check(storages.get(0), row));
+                return page;
+            });
+        }
         return Async.map(asked(), storage -> ports.rows().scan(storage, span, limit))
                 .thenCompose(pages -> {
                     KeySpan shared = span.before(

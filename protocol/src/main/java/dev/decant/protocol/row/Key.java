@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
 
 /** A document's key with its hash. Keys sort by hash, then by their UTF-8 bytes, whatever the shard count. */
 public record Key(long hash, String text) implements Comparable<Key> {
@@ -53,6 +52,16 @@ public record Key(long hash, String text) implements Comparable<Key> {
         if (hash != other.hash) {
             return Long.compare(hash, other.hash);
         }
-        return text.equals(other.text) ? 0 : Arrays.compareUnsigned(bytes(), other.bytes());
+        return text.equals(other.text) ? 0 : compareAsUtf8(text, other.text);
+    }
+
+    /** UTF-8 sorts as code points do. Ordered keys share their hashes, so this must not encode them. */
+    private static int compareAsUtf8(String one, String other) {
+        for (int i = 0; i < Math.min(one.length(), other.length()); i++) {
+            if (one.charAt(i) != other.charAt(i)) {
+                return Integer.compare(one.codePointAt(i), other.codePointAt(i));
+            }
+        }
+        return Integer.compare(one.length(), other.length());
     }
 }

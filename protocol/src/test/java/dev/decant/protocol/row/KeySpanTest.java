@@ -2,6 +2,7 @@ package dev.decant.protocol.row;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -13,7 +14,17 @@ class KeySpanTest {
     /** The least and the greatest, those around the surrogates, and some that UTF-16 sorts otherwise. */
     @Provide
     Arbitrary<String> texts() {
-        return Arbitraries.of(0, (int) '/', (int) '0', 0x7f, 0xd7ff, 0xe000, 0xffff, 0x10000, Character.MAX_CODE_POINT)
+        return Arbitraries.of(
+                        0,
+                        (int) '/',
+                        (int) '0',
+                        0x7f,
+                        0xd7ff,
+                        0xe000,
+                        0xffff,
+                        0x10000,
+                        0x10001,
+                        Character.MAX_CODE_POINT)
                 .map(Character::toString)
                 .list()
                 .ofMaxSize(3)
@@ -39,6 +50,16 @@ class KeySpanTest {
         assertThat(span.beyond(cut).contains(key))
                 .isEqualTo(span.order().compare(key, new Key(7, passed)) > 0)
                 .isNotEqualTo(span.before(cut).contains(key));
+    }
+
+    @Property(seed = "1")
+    void keysOfOneHashSortByTheirBytes(
+            @ForAll("texts") String shared, @ForAll("texts") String one, @ForAll("texts") String other) {
+        Key first = new Key(7, shared + one);
+        Key second = new Key(7, shared + other);
+
+        assertThat(Integer.signum(first.compareTo(second)))
+                .isEqualTo(Integer.signum(Arrays.compareUnsigned(first.bytes(), second.bytes())));
     }
 
     @Test
