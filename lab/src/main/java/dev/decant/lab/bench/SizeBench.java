@@ -168,6 +168,7 @@ final class SizeBench implements Callable<Integer> {
     private static Map<String, List<ClusterProcess>> kinds(LocalCluster cluster) {
         try (SiteStore site = SiteStore.open(cluster, cluster.sites().get(0))) {
             List<String> catalog = site.await(site.store().charters()::get).catalogs().stream()
+                    .filter(group -> Group.hasLines(group.id()))
                     .flatMap(group -> group.holders().stream())
                     .map(holder -> holder.node().name())
                     .toList();
