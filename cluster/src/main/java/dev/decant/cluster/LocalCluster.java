@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,14 +242,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts an empty storage node and adds it. It takes its replicas in the background. */
     public String addNode(String site, String ring, Optional<String> rack) {
-        List<ClusterProcess> own = processes(Role.SERVER, site).stream()
-                .filter(it -> isRunning(it.name()))
-                .toList();
-        if (own.isEmpty()) {
-            throw new ClusterException("no API server of " + site + " is running");
-        }
+        ClusterProcess server = Stream.concat(processes(Role.SERVER, site).stream(), processes(Role.SERVER).stream())
+                .filter(it -> isRunning(it.name()) && hasCatalog(it))
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("no API server can reach its catalog"));
         ClusterProcess node = process(startNode(site, ring, rack));
-        client(own)
+        client(List.of(server))
                 .machines()
                 .add(node.name(), site, ring, node.address() + ":" + Ring.INTERNODE_PORT, node.rack())
                 .execute();
@@ -286,6 +285,15 @@ public final class LocalCluster implements AutoCloseable {
                 .filter(it -> !it.site().equals(site) && isReady(it.name()))
                 .findFirst()
                 .orElseThrow(() -> new ClusterException("no API server of another site is ready"));
+    }
+
+    /** A server stays ready for a lease after its catalog has lost its quorum. */
+    private boolean hasCatalog(ClusterProcess server) {
+        return client(List.of(server))
+                .sites()
+                .async()
+                .handle((sites, failure) -> failure == null)
+                .join();
     }
 
     /** Until a storage node has caught up and votes, or a server or mover says that it is ready. */

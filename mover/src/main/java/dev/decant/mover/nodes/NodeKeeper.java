@@ -40,6 +40,7 @@ public final class NodeKeeper {
     private final BooleanSupplier isInCharge;
     private final Consumer<Holder> tidyLeftover;
     private final Surveyor surveyor;
+    private final OtherCatalogs otherCatalogs;
     private final Map<String, Long> emptiedAt = new HashMap<>();
     private Silences silences = new Silences();
     private NodeRegister.Standings seen = NodeRegister.Standings.NONE;
@@ -54,6 +55,7 @@ public final class NodeKeeper {
         this.isInCharge = isInCharge;
         this.tidyLeftover = tidyLeftover;
         this.surveyor = new Surveyor(store);
+        this.otherCatalogs = new OtherCatalogs(store);
         this.lookedAt = store.loop().nanos();
     }
 
@@ -76,6 +78,10 @@ public final class NodeKeeper {
                 .leftovers()
                 .thenAccept(all -> all.forEach(tidyLeftover))
                 .thenCompose(begun -> store.nodes().standings(store.metadata()::poll))
+                .thenApply(standings -> {
+                    otherCatalogs.attend(standings, this::name);
+                    return standings;
+                })
                 .thenCompose(standings ->
                         isBusy || !standings.equals(seen) || sinceLastLook().compareTo(lookEvery()) >= 0
                                 ? surveyor.glance(store.access().site()).thenCompose(this::act)

@@ -75,6 +75,7 @@ final class PlannedGroup {
                 && group.holders().stream()
                         .noneMatch(it -> it.seat() != seat
                                 && it.node().name().equals(node.ref.name())
+                                && it.admitted()
                                 && !group.isSuperseded(it.id()));
     }
 }

@@ -84,7 +84,14 @@ final class NodeCommands {
                 case "grow" -> {
                     SimulatedNode added =
                             store.addNode(node.self().site(), node.self().ring());
-                    stage.world().await(store.operator().order(added, changes -> changes.add(added.self())));
+                    stage.world()
+                            .await(store.operator()
+                                    .order(
+                                            words.option("from")
+                                                    .map(site -> store.nodesOf(Backend.CATALOG, stage.site(site))
+                                                            .get(0))
+                                                    .orElse(added),
+                                            changes -> changes.add(added.self())));
                 }
                 case "admit" -> requireNonNull(successors.get(node)).forEach(store.operator()::giveUpBefore);
                 default -> throw new IllegalArgumentException("no such fault of a node: " + fault);

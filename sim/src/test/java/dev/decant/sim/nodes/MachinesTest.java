@@ -11,6 +11,8 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
@@ -91,6 +93,30 @@ class MachinesTest {
                                 failure == null ? "ok" : ((RequestRefused) Async.cause(failure)).code())));
 
         assertThat(answers).containsExactlyInAnyOrder("ok", "nowhere-to-go");
+        store.end();
+    }
+
+    @Test
+    void aSpareThatWasNamedForALivingSeatTakesTheDeadOne() {
+        store.ask(role -> role.background().hold(ofSeconds(20)));
+        world.runFor(ofSeconds(2));
+        addNode();
+        world.runFor(ofSeconds(5));
+        StoreClient client = world.nodes().clientIn(0);
+        ReplicaId named =
+                store.node("east-hot4").node().report().replicas().get(0).id();
+        SimulatedNode dead = store.node(world.await(client.directory().group(named.group()))
+                .admitted("east", (named.seat() + 1) % 3)
+                .node()
+                .name());
+
+        dead.die();
+        world.runFor(ofMinutes(2));
+
+        Trio trio = world.nodes().trios().of(named.group(), 0);
+        assertThat(trio.members().stream().filter(it -> it.vote().isPresent()).map(Member::node))
+                .hasSize(3)
+                .doesNotHaveDuplicates();
         store.end();
     }
 

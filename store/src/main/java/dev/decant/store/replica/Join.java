@@ -115,7 +115,17 @@ final class Join {
                     if (!vote) {
                         throw new Unavailable("it takes over only while both of its neighbours vote");
                     }
+                    if (sharesItsNode()) {
+                        throw new Unavailable("its node has been given another seat of its group");
+                    }
                 });
+    }
+
+    /** One machine must not hold a quorum. */
+    private boolean sharesItsNode() {
+        return core.roster().group().latestIn(self.site()).stream()
+                .anyMatch(it -> it.seat() != self.seat()
+                        && it.node().name().equals(core.self().node().name()));
     }
 
     private CompletableFuture<Answer<PeerCalls.Position>> ping(Holder holder) {
