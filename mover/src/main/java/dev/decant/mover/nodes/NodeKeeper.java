@@ -169,7 +169,10 @@ public final class NodeKeeper {
     }
 
     private CompletableFuture<Void> conclude(SiteSurvey survey, NodeRef node, Standing.Stage stage) {
-        if (stage == survey.stageOf(node) || (stage == Standing.Stage.DRAINED && mayBeBackSoon(survey, node))) {
+        if (stage != Standing.Stage.DRAINED) {
+            emptiedAt.remove(node.name());
+        }
+        if (stage == survey.stageOf(node) || (stage == Standing.Stage.DRAINED && hasJustEmptied(survey, node))) {
             return Async.done();
         }
         return store.nodes()
@@ -181,14 +184,11 @@ public final class NodeKeeper {
                                 stage.name().toLowerCase(Locale.ROOT)));
     }
 
-    /** A silent node has no vote left, but may have folders. If it is only restarting, it should delete them first. */
-    private boolean mayBeBackSoon(SiteSurvey survey, NodeRef node) {
-        if (survey.reportOf(node).isPresent()) {
-            emptiedAt.remove(node.name());
-            return false;
-        }
+    /** Every process should hear of the successors before the node is switched off. One that is only restarting should delete its folders first. */
+    private boolean hasJustEmptied(SiteSurvey survey, NodeRef node) {
         long now = store.loop().nanos();
-        return now - emptiedAt.computeIfAbsent(node.name(), first -> now) < RESTART.toNanos();
+        Duration notice = survey.reportOf(node).isPresent() ? limits.placementPoll() : RESTART;
+        return now - emptiedAt.computeIfAbsent(node.name(), first -> now) < notice.toNanos();
     }
 
     /** Unless another has named one meanwhile. */

@@ -41,6 +41,7 @@ public final class CatalogHolders {
                         + successor.node().name());
             }
             spread();
+            Async.bestEffort(store.metadata().write(COPY, List.of(Directory.lineOf(successor))));
         });
     }
 
@@ -89,7 +90,11 @@ public final class CatalogHolders {
 
     /** Learns from the catalog's copy, and gives what that has. */
     public CompletableFuture<List<Holder>> readCopy() {
-        return MetadataReads.all(store.metadata()::read, COPY, PAGE_LINES).thenApply(lines -> {
+        return readCopy(store.metadata()::read);
+    }
+
+    CompletableFuture<List<Holder>> readCopy(MetadataReads.Source source) {
+        return MetadataReads.all(source, COPY, PAGE_LINES).thenApply(lines -> {
             List<Holder> all = lines.stream()
                     .map(it -> Tagged.decode(Holder.class, it.value()))
                     .toList();

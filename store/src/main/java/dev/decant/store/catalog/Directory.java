@@ -141,7 +141,9 @@ public final class Directory implements GroupViews {
     /** A process that has left a group alone would otherwise go on to call machines that have been switched off since. */
     public CompletableFuture<Void> hearOfSuccessors() {
         return MetadataReads.all(metadata.get()::poll, NEWS, PAGE_LINES)
-                .thenAccept(lines -> lines.forEach(it -> heardOf(Tagged.decode(Holder.class, it.value()))));
+                .thenAcceptBoth(
+                        catalogHolders.readCopy(metadata.get()::poll),
+                        (lines, ofCatalog) -> lines.forEach(it -> heardOf(Tagged.decode(Holder.class, it.value()))));
     }
 
     private void heardOf(Holder holder) {

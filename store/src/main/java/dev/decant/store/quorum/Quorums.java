@@ -23,11 +23,15 @@ public final class Quorums {
     private final StoreLimits limits;
     private final SlowNodes slow;
 
+    /** Watches the polls in which a holder has failed. */
+    private final SlowNodes troubled;
+
     public Quorums(ProtocolLoop loop, Peers peers, GroupViews groups, StoreLimits limits) {
         this.peers = peers;
         this.groups = groups;
         this.limits = limits;
         this.slow = new SlowNodes(loop, limits.hedgeAfter());
+        this.troubled = new SlowNodes(loop, limits.retryAfter());
     }
 
     public Peers peers() {
@@ -130,11 +134,18 @@ public final class Quorums {
             isLooking = true;
             groups.fresh(group).thenAccept(now -> {
                 isLooking = false;
+                askThoseNewIn(now);
+            });
+        }
+
+        void askThoseNewIn(Group now) {
+            if (!quorum.isDone()) {
                 now.candidatesIn(site).stream()
-                        .filter(it -> group.holder(it.id()).isEmpty())
+                        .filter(it ->
+                                holders.stream().noneMatch(known -> known.id().equals(it.id())))
                         .forEach(holders::add);
                 askRest();
-            });
+            }
         }
 
         void fail() {
@@ -173,6 +184,10 @@ public final class Quorums {
                                 : String.valueOf(Async.cause(failure).getMessage()));
                 slow.passOver(holder);
                 groups.doubt(group.id());
+                if (reasons.size() == 1 && !quorum.isDone()) {
+                    // Another may have been replaced and switched off, and then its call only times out.
+                    troubled.watch(quorum, () -> groups.fresh(group).thenAccept(this::askThoseNewIn));
+                }
             } else if (!quorum.isDone()) {
                 answers.add(answer);
                 count(answer);

@@ -51,6 +51,7 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
             this,
             new Quorums(this, new Peers(this, "east", Optional::empty), this, StoreLimits.STANDARD),
             StoreLimits.STANDARD);
+    private final List<Holder> successors = new ArrayList<>();
     private long now;
 
     @Test
@@ -61,6 +62,21 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
         assertThat(write).isNotDone();
 
         answer(2, ReplicaCalls.WRITE, Call.NOTHING, SECOND);
+        assertThat(write).isCompleted();
+    }
+
+    @Test
+    void aWriteDoesNotWaitForAMachineThatHasBeenReplacedAndSwitchedOff() {
+        successors.add(new Holder(new ReplicaId(7, "east", 2, 1), new NodeRef("new", "east", "hot", "", "2"), true));
+        CompletableFuture<Void> write = rows.write(STORAGE, List.of(NEW), true);
+        answer(0, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+        sent.get(0).answer.completeExceptionally(new Unavailable("the connection ended"));
+        sent.clear();
+
+        now += StoreLimits.STANDARD.retryAfter().toNanos();
+        List.copyOf(timers).forEach(Runnable::run);
+        answer(2, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+
         assertThat(write).isCompleted();
     }
 
@@ -148,6 +164,11 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
 
     @Override
     public void doubt(long id) {}
+
+    @Override
+    public CompletableFuture<Group> fresh(Group known) {
+        return CompletableFuture.completedFuture(known.merge(successors));
+    }
 
     @Override
     public long nanos() {
