@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -94,9 +95,9 @@ final class PaperSite {
     /** Carries out round after round, until none proposes anything. Gives all that moved. */
     List<Succession> settle(String... dead) {
         List<Succession> all = new ArrayList<>();
-        for (List<Succession> next;
-                !(next = new ReplicaPlanner(survey(), Set.of(dead)).next()).isEmpty();
-                all.addAll(next)) {
+        Supplier<List<Succession>> round = () -> new ReplicaPlanner(survey(), Set.of(dead)).next();
+        for (List<Succession> next = round.get(); !next.isEmpty(); next = round.get()) {
+            all.addAll(next);
             assertThat(next).extracting(it -> it.from().id().group()).doesNotHaveDuplicates();
             assertThat(all).hasSizeLessThan(10 * groups.size());
             next.forEach(it -> groups.compute(
