@@ -7,6 +7,7 @@ import dev.decant.lab.load.HttpAnswer;
 import dev.decant.lab.load.ReviewDocuments;
 import dev.decant.lab.load.SiteConnections;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,6 +56,8 @@ final class RoundsBench implements Callable<Integer> {
         try (Testbed bed = new Testbed(setup, List.of(new Table(TABLE, "hot", 16, documents)), report)) {
             bed.load().createTables();
             bed.load().preload(8);
+            bed.load().repair();
+            report.progress("loaded %,d documents", documents);
             SiteConnections site = bed.load().clients().get(0).site();
             mixed(site, 16, 1, setup.warmUp());
             for (int turn = 0; turn < 3; turn++) {
@@ -156,7 +159,7 @@ final class RoundsBench implements Callable<Integer> {
     }
 
     private static String pathOf(String key) {
-        return "/v1/tables/" + TABLE + "/docs/" + key;
+        return "/v1/tables/" + TABLE + "/docs/" + URLEncoder.encode(key, UTF_8).replace("+", "%20");
     }
 
     private static HttpAnswer ok(CompletableFuture<HttpAnswer> call) {
