@@ -69,10 +69,11 @@ public final class Async {
             List<T> items, int atOnce, Function<T, CompletableFuture<?>> work) {
         Iterator<T> rest = items.iterator();
         List<CompletableFuture<Void>> lanes = new ArrayList<>();
-        BooleanSupplier more =
-                () -> rest.hasNext() && lanes.stream().noneMatch(CompletableFuture::isCompletedExceptionally);
+        boolean[] hasFailed = {false};
+        BooleanSupplier more = () -> rest.hasNext() && !hasFailed[0];
         while (lanes.size() < atOnce && more.getAsBoolean()) {
-            lanes.add(repeatWhile(more, () -> work.apply(rest.next())));
+            lanes.add(repeatWhile(more, () -> work.apply(rest.next()))
+                    .whenComplete((ended, failure) -> hasFailed[0] |= failure != null));
         }
         return CompletableFuture.allOf(lanes.toArray(CompletableFuture[]::new));
     }
