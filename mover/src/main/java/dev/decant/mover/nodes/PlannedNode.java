@@ -22,6 +22,7 @@ final class PlannedNode {
     int incoming;
     private final long capacity;
     private final Map<String, Long> weights = new HashMap<>();
+    private final Map<String, Integer> counts = new HashMap<>();
     private long weight;
     private long free;
 
@@ -45,6 +46,12 @@ final class PlannedNode {
     void add(String placement, long more) {
         weight += more;
         weights.merge(placement, more, Long::sum);
+        counts.merge(placement, Long.signum(more), Integer::sum);
+    }
+
+    /** The placement's replicas for each byte of its disk, with so many more. */
+    double density(String placement, double more) {
+        return (counts.getOrDefault(placement, 0) + more) / capacity;
     }
 
     void expect(long bytes) {

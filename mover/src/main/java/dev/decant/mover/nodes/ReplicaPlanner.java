@@ -269,7 +269,11 @@ final class ReplicaPlanner {
 
     private static boolean isWorthwhile(Seat seat, PlannedNode to) {
         double half = WORTHWHILE * seat.group.weight / 2;
-        return evensPlacement(seat, to)
+        // Empty groups will fill. A node that took them all, for want of a large one, could never be evened out by
+        // moving tables.
+        boolean hoards = 2 * seat.group.bytes < seat.group.weight
+                && seat.node().density(seat.group.placement(), -0.5) <= 1.01 * to.density(seat.group.placement(), 0.5);
+        return (evensPlacement(seat, to) && !hoards)
                 || (!to.holds(seat.group.placement()) && seat.node().fill(-half) > to.fill(half));
     }
 

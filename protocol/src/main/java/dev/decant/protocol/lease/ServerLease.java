@@ -83,7 +83,8 @@ public final class ServerLease {
                 .after(
                         settings.limits().leaseWait(),
                         () -> renewal.completeExceptionally(new Unavailable("server " + settings.name()
-                                + " has no lease: it cannot reach the catalog in " + settings.site())));
+                                + " has no lease: it cannot reach the catalog in " + settings.site()
+                                + (heartbeats.isStarted() ? "" : ", or that site is still joining"))));
         return renewal;
     }
 

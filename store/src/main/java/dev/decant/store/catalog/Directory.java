@@ -149,7 +149,14 @@ public final class Directory implements GroupViews {
     private void heardOf(Holder holder) {
         groups.computeIfPresent(
                 holder.id().group(),
-                (same, known) -> known.holders().contains(holder) ? known : known.merge(List.of(holder)));
+                (same, known) -> known.holders().contains(holder) ? known : withSuccessors(known, List.of(holder)));
+    }
+
+    /** The news of a successor in a new site may come before that of the site's first holders. */
+    private static Group withSuccessors(Group group, List<Holder> successors) {
+        List<String> sites = group.sites();
+        return group.merge(
+                successors.stream().filter(it -> sites.contains(it.site())).toList());
     }
 
     /** Of some nodes that hold replicas. */
@@ -167,12 +174,13 @@ public final class Directory implements GroupViews {
         }
         return all(holdersOf(id)).thenApply(lines -> {
             Group group = groups.get(id);
+            List<Holder> firsts = new ArrayList<>();
             List<Holder> holders = new ArrayList<>();
             for (MetadataRow line : lines) {
                 if (line.key().equals(FOUNDING)) {
                     group = Tagged.decode(Group.class, line.value());
                 } else if (line.key().startsWith(EXTENSION)) {
-                    holders.addAll(Tagged.decode(Group.class, line.value()).holders());
+                    firsts.addAll(Tagged.decode(Group.class, line.value()).holders());
                 } else {
                     holders.add(Tagged.decode(Holder.class, line.value()));
                 }
@@ -180,7 +188,7 @@ public final class Directory implements GroupViews {
             if (group == null) {
                 throw new Unavailable("this site's catalog to hear of group " + Group.nameOf(id));
             }
-            return remember(group.merge(holders));
+            return remember(withSuccessors(group.merge(firsts), holders));
         });
     }
 

@@ -12,6 +12,7 @@ import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.LogCalls;
 import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -141,6 +142,10 @@ public final class GroupLogs {
     private <Q extends Record, A extends Record> CompletableFuture<Answer<A>> askAny(
             long group, int seat, Call<Q, A> call, Q request, Predicate<A> willDo) {
         return candidates(group, seat).thenCompose(holders -> {
+            if (holders.isEmpty()) {
+                quorums.groups().doubt(group);
+                throw new Unavailable("this site's replicas of group " + Group.nameOf(group) + " to be named");
+            }
             Search<A> search = new Search<>(
                     group,
                     holders,
