@@ -640,3 +640,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1960](1960-a-control-that-rested-on-luck.md) A control that rested on luck.
 - [1961](1961-tokens-share-a-server.md) Tokens share a server by a window of work, and a site's servers divide a token's rate.
 - [1962](1962-undoing-a-batch.md) A batch is undone by ordinary cancels, within the call.
+- [1880](1880-ordered-keys-and-a-race-of-separators.md) Ordered keys: pages that end within a hash, and creations that race with different separators.
+- [1881](1881-feeds-and-sealed-shards.md) Feeds, and why the entries of sealed shards still go from log to log.
