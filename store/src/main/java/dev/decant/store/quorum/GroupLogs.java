@@ -75,7 +75,7 @@ public final class GroupLogs {
                         any -> true));
     }
 
-    /** The answer is {@linkplain LogCalls.Entries#isTooLate too late} only if every replica of this site says so. */
+    /** The answer is {@linkplain LogCalls.Entries#isTooLate too late} only if all replicas that answer say so, and they are most of the site's. */
     public CompletableFuture<Answer<LogCalls.Entries>> entries(long group, int seat, LogCalls.AskEntries ask) {
         return askAny(group, seat, LogCalls.ENTRIES, ask, entries -> !entries.isTooLate());
     }
@@ -156,7 +156,7 @@ public final class GroupLogs {
         });
     }
 
-    /** Asks one replica after another until an answer will do. If all answer and none will, the last is the result. */
+    /** Asks one replica after another until an answer will do. If none will and most have answered, one of theirs is the result. */
     private final class Search<A> {
         final CompletableFuture<Answer<A>> found = new CompletableFuture<>();
         final long group;
@@ -165,7 +165,7 @@ public final class GroupLogs {
         final Predicate<A> willDo;
         final List<Throwable> failures = new ArrayList<>();
         int asked;
-        int heard;
+        final List<Answer<A>> useless = new ArrayList<>();
 
         Search(
                 long group,
@@ -187,17 +187,21 @@ public final class GroupLogs {
         }
 
         void hear(Answer<A> answer, @Nullable Throwable failure) {
-            boolean isLast = ++heard == holders.size();
             if (failure != null) {
                 failures.add(failure);
                 quorums.groups().doubt(group);
-            }
-            if (failure == null && (willDo.test(answer.body()) || (isLast && failures.isEmpty()))) {
+            } else if (willDo.test(answer.body())) {
                 found.complete(answer);
-            } else if (isLast) {
-                found.completeExceptionally(failures.get(0));
+                return;
             } else {
+                useless.add(answer);
+            }
+            if (useless.size() + failures.size() < holders.size()) {
                 askNext();
+            } else if (failures.isEmpty() || useless.size() > Group.FULL_SEATS / 2) {
+                found.complete(useless.get(0));
+            } else {
+                found.completeExceptionally(failures.get(0));
             }
         }
     }
