@@ -44,7 +44,8 @@ public final class Documents {
     }
 
     private Call<Optional<Document>> read(String key, Request request) {
-        Call<Optional<Document>> found = transport.call(request).map(response -> Optional.of(document(key, response)));
+        Call<Optional<Document>> found =
+                transport.about(table, key).call(request).map(response -> Optional.of(document(key, response)));
         return () -> Chain.recover(found.async(), Documents::emptyIfAbsent);
     }
 
@@ -134,8 +135,8 @@ public final class Documents {
         Request reserve = Request.post("tables", table, "reservations", key).query("tableId", tableId);
         Request write = options.applyTo(request.query("tableId", tableId));
         return options.equals(WriteOptions.NONE) && !request.method().equals("PATCH")
-                ? new Writes(transport).plain(reserve, write)
-                : new Writes(transport).single(reserve, write);
+                ? new Writes(transport.about(table, key)).plain(reserve, write)
+                : new Writes(transport.about(table, key)).single(reserve, write);
     }
 
     private static Document document(String key, HttpResponse<byte[]> response) {

@@ -99,7 +99,7 @@ final class Proposals {
                     : Optional.of(stamp + "." + micros + "."
                             + HexFormat.of()
                                     .toHexDigits(ThreadLocalRandom.current().nextLong()) + "."
-                            + sha256(document == null ? new byte[0] : document));
+                            + HexFormat.of().formatHex(sha256(document == null ? new byte[0] : document)));
         }
 
         void heard(HttpResponse<?> response) {
@@ -169,9 +169,9 @@ final class Proposals {
         return version.length() < 16 ? 0 : HexFormat.fromHexDigitsToLong(version, 0, 16);
     }
 
-    private static String sha256(byte[] bytes) {
+    static byte[] sha256(byte[] bytes) {
         try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }

@@ -12,30 +12,51 @@ final class ServerRotation {
     private static final long REST_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final List<URI> servers;
+    private final ServerHints hints;
     private final Map<URI, Long> restingUntil = new HashMap<>();
     private int turn;
 
     ServerRotation(List<URI> servers) {
         this.servers = servers;
+        this.hints = new ServerHints(servers);
         this.turn = ThreadLocalRandom.current().nextInt(servers.size());
     }
 
     /** The next server that is not resting; if all are, simply the next. */
     synchronized URI next() {
-        long now = System.nanoTime();
         for (int skipped = 0; skipped < servers.size(); skipped++) {
             URI server = advance();
-            Long until = restingUntil.get(server);
-            if (until == null) {
-                return server;
-            }
-            if (now - until >= 0) {
-                // One call finds out whether it is back. The rest must not all hang on it meanwhile.
-                restingUntil.put(server, now + REST_NANOS);
+            if (takes(server)) {
                 return server;
             }
         }
         return advance();
+    }
+
+    /** One of these that is not resting, or else the next. */
+    synchronized URI nextOf(List<URI> preferred) {
+        int first = preferred.isEmpty() ? 0 : ThreadLocalRandom.current().nextInt(preferred.size());
+        for (int i = 0; i < preferred.size(); i++) {
+            URI server = preferred.get((first + i) % preferred.size());
+            if (takes(server)) {
+                return server;
+            }
+        }
+        return next();
+    }
+
+    private boolean takes(URI server) {
+        Long until = restingUntil.get(server);
+        if (until != null && System.nanoTime() - until >= 0) {
+            // One call finds out whether it is back. The rest must not all hang on it meanwhile.
+            failed(server);
+            return true;
+        }
+        return until == null;
+    }
+
+    ServerHints hints() {
+        return hints;
     }
 
     synchronized void failed(URI server) {

@@ -39,7 +39,17 @@ final class Transport {
     private final int attempts;
     private final Proposals proposals;
 
+    private final @Nullable Subject subject;
+
+    private record Subject(String table, String key) {}
+
     Transport(HttpSender wire, ServerRotation rotation, int attempts, Proposals proposals) {
+        this(wire, rotation, attempts, proposals, null);
+    }
+
+    private Transport(
+            HttpSender wire, ServerRotation rotation, int attempts, Proposals proposals, @Nullable Subject subject) {
+        this.subject = subject;
         this.proposals = proposals;
         this.wire = wire;
         this.rotation = rotation;
@@ -62,6 +72,11 @@ final class Transport {
         return call(request).map(response -> Json.read(response.body(), answer));
     }
 
+    /** For requests about one document, whose first try goes beside its replicas. */
+    Transport about(String table, String key) {
+        return new Transport(wire, rotation, attempts, proposals, new Subject(table, key));
+    }
+
     Proposals proposals() {
         return proposals;
     }
@@ -82,14 +97,23 @@ final class Transport {
 
         CompletableFuture<HttpResponse<byte[]>> attempt() {
             made++;
-            URI server = rotation.next();
+            ServerHints.Hint hint = subject == null || made > 1
+                    ? ServerHints.Hint.NONE
+                    : rotation.hints().about(subject.table, subject.key);
+            URI server = rotation.nextOf(hint.servers());
             return Chain.after(
-                    wire.send(server, request),
+                    wire.send(server, hint.shouldAsk() ? request.header(ServerHints.HEADER, ServerHints.ASK) : request),
                     (response, failure) ->
                             failure == null ? onAnswer(server, response) : onSilence(server, unwrap(failure)));
         }
 
         private CompletableFuture<HttpResponse<byte[]>> onAnswer(URI server, HttpResponse<byte[]> response) {
+            if (subject != null) {
+                String table = subject.table;
+                response.headers()
+                        .firstValue(ServerHints.HEADER)
+                        .ifPresent(it -> rotation.hints().learn(table, it));
+            }
             int status = response.statusCode();
             if (status < 300) {
                 rotation.answered(server);

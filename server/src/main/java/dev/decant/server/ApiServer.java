@@ -23,6 +23,7 @@ import dev.decant.server.api.PageRoutes;
 import dev.decant.server.api.PlacementRoutes;
 import dev.decant.server.api.PlanRoutes;
 import dev.decant.server.api.RepairRoutes;
+import dev.decant.server.api.ReplicaHints;
 import dev.decant.server.api.ScanRoutes;
 import dev.decant.server.api.SiteRoutes;
 import dev.decant.server.api.StatusRoutes;
@@ -47,6 +48,7 @@ final class ApiServer implements ProcessRole {
 
     ApiServer(SharedComponents components) {
         this.components = components;
+        components.store().quorums().runsOn(components.config().advertisedHost());
         this.role = new ServerRole(components.ports(), components.settings(), components.store());
         Ports ports = components.ports();
         RateDivision rates = new RateDivision(ports.loop(), ports.metadata());
@@ -73,7 +75,14 @@ final class ApiServer implements ProcessRole {
                 role.counts(),
                 new ReservationSecrets(loop, components.ports().metadata(), new SecureRandom()));
         return List.of(
-                new DocumentRoutes(role.documents(), writes, parser),
+                new DocumentRoutes(
+                        role.documents(),
+                        writes,
+                        parser,
+                        new ReplicaHints(
+                                role.documents().views(),
+                                components.store().directory(),
+                                components.settings().site())),
                 new OpsRoutes(loop, writes, parser, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents(), role.counts()),
                 new TableRoutes(role.tables(), components.ports()),

@@ -56,9 +56,14 @@ public final class Client {
         byte[] body = carriesDocument(op) ? ReviewDocuments.document(name(op), op.key(), write) : NO_BODY;
         HttpMethod method =
                 op.verb() == Verb.GET ? HttpMethod.GET : op.verb() == Verb.DELETE ? HttpMethod.DELETE : HttpMethod.PUT;
-        String path = "/v1/tables/" + name(op) + "/docs/" + escape(ReviewDocuments.key(op.key()));
+
         long start = recorder.now();
-        return site.call(server, method, path, op.verb() == Verb.BAD_PUT ? Arrays.copyOf(body, body.length - 1) : body)
+        return site.callAbout(
+                        name(op),
+                        ReviewDocuments.key(op.key()),
+                        server,
+                        method,
+                        op.verb() == Verb.BAD_PUT ? Arrays.copyOf(body, body.length - 1) : body)
                 .thenApply(answer -> {
                     long end = recorder.now();
                     boolean found = op.verb() == Verb.GET && answer.ok();

@@ -1,5 +1,6 @@
 package dev.decant.lab.load;
 
+import dev.decant.client.ServerHints;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -183,7 +184,11 @@ final class ConnectionPool {
                         ? parts.get(0)
                         : ByteBufUtil.getBytes(Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)));
                 end(
-                        new HttpAnswer(head.status().code(), head.headers().get(HttpHeaderNames.ETAG, ""), body),
+                        new HttpAnswer(
+                                head.status().code(),
+                                head.headers().get(HttpHeaderNames.ETAG, ""),
+                                head.headers().get(ServerHints.HEADER, ""),
+                                body),
                         HttpUtil.isKeepAlive(head));
             }
         }

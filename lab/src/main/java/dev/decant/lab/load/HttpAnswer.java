@@ -9,12 +9,12 @@ import dev.decant.lab.history.Outcome;
 import java.io.IOException;
 
 /** An HTTP response. Where none came, the status is 0 and the body says why. */
-public record HttpAnswer(int status, String etag, byte[] body) {
+public record HttpAnswer(int status, String etag, String beside, byte[] body) {
 
     static final ObjectMapper JSON = new ObjectMapper();
 
     static HttpAnswer none(Throwable why) {
-        return new HttpAnswer(0, "", why.getClass().getSimpleName().getBytes(UTF_8));
+        return new HttpAnswer(0, "", "", why.getClass().getSimpleName().getBytes(UTF_8));
     }
 
     public boolean ok() {

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 public final class Moves {
 
     private static final int PATIENCE_SECONDS = 5;
-    private static final HttpAnswer GAVE_UP = new HttpAnswer(0, "", Client.NO_BODY);
+    private static final HttpAnswer GAVE_UP = new HttpAnswer(0, "", "", Client.NO_BODY);
 
     private final int index;
     private final String path;

@@ -3,6 +3,7 @@ package dev.decant.lab.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.client.ServerHints;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -21,7 +22,9 @@ import java.io.File;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -71,11 +74,18 @@ public final class SiteConnections implements AutoCloseable {
     }
 
     private record Call(
-            HttpMethod method, String path, byte[] body, String ifMatch, CompletableFuture<HttpAnswer> answer) {}
+            HttpMethod method,
+            String path,
+            byte[] body,
+            String ifMatch,
+            ServerHints.Hint hint,
+            CompletableFuture<HttpAnswer> answer) {}
 
     private final int index;
     private final String name;
     private final List<Server> servers;
+    private final Map<URI, Server> byUrl = new HashMap<>();
+    private final ServerHints hints;
     private final CharSequence authorization;
     private final EventLoopGroup threads = new NioEventLoopGroup(
             Math.min(MOST_LOOPS, Integer.highestOneBit((Runtime.getRuntime().availableProcessors() + 1) / 2)),
@@ -100,6 +110,8 @@ public final class SiteConnections implements AutoCloseable {
                                         ? CONNECTIONS_TO_FIRST_SERVER
                                         : CONNECTIONS_PER_SERVER)))
                 .toList();
+        servers.forEach(it -> byUrl.put(it.url, it));
+        hints = new ServerHints(urls);
     }
 
     private List<ConnectionPool> pools(URI url, Optional<SslContext> tls, int connections) {
@@ -142,27 +154,58 @@ public final class SiteConnections implements AutoCloseable {
     }
 
     CompletableFuture<HttpAnswer> call(Optional<URI> only, HttpMethod method, String path, byte[] body) {
-        return call(only, new Call(method, path, body, "", new CompletableFuture<>()));
+        return call(only, new Call(method, path, body, "", ServerHints.Hint.NONE, new CompletableFuture<>()));
+    }
+
+    /** Unless a server is named, it goes to one beside the key's replicas, if there is one that is not busy. */
+    CompletableFuture<HttpAnswer> callAbout(
+            String table, String key, Optional<URI> only, HttpMethod method, byte[] body) {
+        String path = "/v1/tables/" + table + "/docs/" + Client.escape(key);
+        return call(only, new Call(method, path, body, "", hints.about(table, key), new CompletableFuture<>()))
+                .thenApply(answer -> {
+                    if (!answer.beside().isEmpty()) {
+                        hints.learn(table, answer.beside());
+                    }
+                    return answer;
+                });
     }
 
     /** To any server, if the document has that tag. */
     public CompletableFuture<HttpAnswer> callIfMatch(String etag, String method, String path, String body) {
         return call(
                 Optional.empty(),
-                new Call(HttpMethod.valueOf(method), path, body.getBytes(UTF_8), etag, new CompletableFuture<>()));
+                new Call(
+                        HttpMethod.valueOf(method),
+                        path,
+                        body.getBytes(UTF_8),
+                        etag,
+                        ServerHints.Hint.NONE,
+                        new CompletableFuture<>()));
     }
 
     private CompletableFuture<HttpAnswer> call(Optional<URI> only, Call call) {
         Optional<Server> named = only.map(url -> servers.get(servers().indexOf(url)));
         int othersToTry = only.isPresent() ? 0 : Math.min(3, servers.size() - 1);
         int loop = Math.floorMod(turn.getAndIncrement(), loops.size());
-        loops.get(loop).execute(() -> send(call, loop, named.orElseGet(() -> choose(BUSY)), othersToTry));
+        loops.get(loop)
+                .execute(() -> send(
+                        call, loop, named.orElseGet(() -> choose(call.hint().servers())), othersToTry));
         return call.answer();
     }
 
     /** For an operator, who would otherwise hang on a paused server just when its tables should move. */
     URI idlest() {
         return choose(1).url;
+    }
+
+    private Server choose(List<URI> preferred) {
+        Server any = choose(BUSY);
+        if (preferred.isEmpty()) {
+            return any;
+        }
+        Server near = requireNonNull(
+                byUrl.get(preferred.get(ThreadLocalRandom.current().nextInt(preferred.size()))));
+        return near.burden() - BUSY < any.burden() ? near : any;
     }
 
     private Server choose(int busy) {
@@ -210,6 +253,9 @@ public final class SiteConnections implements AutoCloseable {
         }
         if (call.body().length > 0 || !call.method().equals(HttpMethod.GET)) {
             request.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, call.body().length);
+        }
+        if (call.hint().shouldAsk()) {
+            request.headers().add(ServerHints.HEADER, ServerHints.ASK);
         }
         return request;
     }

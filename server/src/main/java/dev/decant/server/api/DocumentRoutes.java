@@ -25,7 +25,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Gets, puts, patches and deletes of one document. */
-public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyParser parser) implements RouteGroup {
+public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyParser parser, ReplicaHints hints)
+        implements RouteGroup {
     static final Problem NOT_FOUND = Problem.of(RequestRefused.noDocument());
 
     private static final String PATH = "/v1/tables/{table}/docs/{key+}";
@@ -34,16 +35,16 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
 
     @Override
     public void addTo(Routes routes) {
-        routes.get(PATH, Role.READER, this::get)
+        routes.get(PATH, Role.READER, hints.addedTo(this::get))
                 .withQuery(InputValidation.TABLE_ID, AT_LEAST, "wait")
                 .waitingWith(AT_LEAST)
                 .in(Lane.DOCUMENT);
-        writing(routes.put(PATH, Role.WRITER, call -> writeBody(call, Change.Kind.PUT)))
+        writing(routes.put(PATH, Role.WRITER, hints.addedTo(call -> writeBody(call, Change.Kind.PUT))))
                 .withQuery(InputValidation.TABLE_ID, RESERVATION, ProposedWrites.PROPOSAL, WriteRequest.TTL)
                 .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
-        writing(routes.patch(PATH, Role.WRITER, call -> writeBody(call, Change.Kind.PATCH)))
+        writing(routes.patch(PATH, Role.WRITER, hints.addedTo(call -> writeBody(call, Change.Kind.PATCH))))
                 .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
-        writing(routes.delete(PATH, Role.WRITER, this::delete))
+        writing(routes.delete(PATH, Role.WRITER, hints.addedTo(this::delete)))
                 .withQuery(InputValidation.TABLE_ID, RESERVATION, ProposedWrites.PROPOSAL);
         routes.post("/v1/tables/{table}/reservations/{key+}", Role.WRITER, this::reserve)
                 .withQuery(InputValidation.TABLE_ID, ProposedWrites.PROPOSAL)

@@ -12,4 +12,8 @@ public record NodeRef(
         @Tag(2) String site,
         @Tag(3) String ring,
         @Tag(4) String rack,
-        @Tag(5) String address) {}
+        @Tag(5) String address) {
+    public String host() {
+        return address.substring(0, Math.max(0, address.lastIndexOf(':')));
+    }
+}

@@ -34,6 +34,11 @@ public final class Quorums {
         this.troubled = new SlowNodes(loop, limits.retryAfter());
     }
 
+    /** From now on a replica on this host is the first to be asked, so that its documents cross no network. */
+    public void runsOn(String host) {
+        slow.prefer(host);
+    }
+
     public Peers peers() {
         return peers;
     }

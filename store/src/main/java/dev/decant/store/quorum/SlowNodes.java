@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Notices the reads that take too long, and remembers for a moment which nodes to ask last. It only saves time. */
 final class SlowNodes {
@@ -26,6 +27,7 @@ final class SlowNodes {
     private final Deque<Watch> watches = new ArrayDeque<>();
 
     private boolean hasTimer;
+    private @Nullable String ownAddresses;
 
     SlowNodes(ProtocolLoop loop, Duration patience) {
         this.loop = loop;
@@ -35,6 +37,11 @@ final class SlowNodes {
     /** Reorders the list. Of two that have been slow, the one that was so longer ago comes first. */
     List<Holder> fastestFirst(List<Holder> holders, long affinity) {
         Collections.rotate(holders, Long.hashCode(affinity));
+        for (int i = 1; i < holders.size() && ownAddresses != null; i++) {
+            if (holders.get(i).node().address().startsWith(ownAddresses)) {
+                holders.add(0, holders.remove(i));
+            }
+        }
         if (!lastSlow.isEmpty()) {
             long now = loop.nanos();
             lastSlow.values().removeIf(then -> now - then > PASS_OVER_NANOS);
@@ -42,6 +49,10 @@ final class SlowNodes {
                     it -> lastSlow.getOrDefault(it.node().name(), now - 2 * PASS_OVER_NANOS) - now));
         }
         return holders;
+    }
+
+    void prefer(String host) {
+        ownAddresses = host + ":";
     }
 
     void passOver(Holder holder) {
