@@ -115,6 +115,7 @@ final class StorageProcess {
     private void start() {
         listen(config.address(), calls::listen);
         disks.startUpkeep();
+        IdleMemory.watch();
         CompletableFuture.runAsync(node::start, loop).join();
         listen(config.http(), status::listen);
         loop.execute(() -> look(1));

@@ -34,8 +34,8 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
     List<String> optionsWithSmallStart() {
         List<String> options = options(32);
         options.addAll(List.of("-XX:MinHeapFreeRatio=85", "-XX:MaxHeapFreeRatio=100"));
-        // Or loading its classes sets off a collection, after which even an idle node's heap grows so.
-        options.add("-XX:MetaspaceSize=128m");
+        // An idle node asks for a collection, to give its heap back.
+        options.add("-XX:+ExplicitGCInvokesConcurrent");
         return options;
     }
 
