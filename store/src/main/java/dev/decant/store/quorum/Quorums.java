@@ -6,10 +6,13 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Peers;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -18,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the replicas of a group that one site uses, until some of their answers make a quorum. Those answers are the result. */
 public final class Quorums {
+    private static final int MOST_REPEATS = 3;
+    private static final Duration FIRST_REST = Duration.ofMillis(25);
+
+    private final ProtocolLoop loop;
     private final Peers peers;
     private final GroupViews groups;
     private final StoreLimits limits;
@@ -27,6 +34,7 @@ public final class Quorums {
     private final SlowNodes troubled;
 
     public Quorums(ProtocolLoop loop, Peers peers, GroupViews groups, StoreLimits limits) {
+        this.loop = loop;
         this.peers = peers;
         this.groups = groups;
         this.limits = limits;
@@ -50,14 +58,28 @@ public final class Quorums {
     /** Asks all at once. The call to the third goes on after the first two have answered. */
     public <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> askAll(
             long group, String site, Call<Q, A> call, Q request) {
-        return askAll(group, site, holder -> peers.call(holder, call, request, limits.callTimeout()));
+        return askAll(
+                group, site, isRepeatable(call), holder -> peers.call(holder, call, request, limits.callTimeout()));
     }
 
     /** The same, for a caller that chooses its timeout, or fails the answers that will not do. */
     public <A> CompletableFuture<List<Answer<A>>> askAll(
             long group, String site, Function<Holder, CompletableFuture<Answer<A>>> ask) {
+        return askAll(group, site, false, ask);
+    }
+
+    /** Rows merge, so it is all one how often a replica gets them. */
+    private static boolean isRepeatable(Call<?, ?> call) {
+        return call.code() == ReplicaCalls.READ.code()
+                || call.code() == ReplicaCalls.SCAN.code()
+                || call.code() == ReplicaCalls.WRITE.code();
+    }
+
+    private <A> CompletableFuture<List<Answer<A>>> askAll(
+            long group, String site, boolean isRepeatable, Function<Holder, CompletableFuture<Answer<A>>> ask) {
         return atHost(group, site, (view, host) -> {
-            Poll<A> poll = new Poll<>(view, host, view.candidatesIn(host), (holder, turn) -> ask.apply(holder));
+            Poll<A> poll =
+                    new Poll<>(view, host, view.candidatesIn(host), isRepeatable, (holder, turn) -> ask.apply(holder));
             poll.askRest();
             return poll.quorum;
         });
@@ -77,6 +99,7 @@ public final class Quorums {
                     view,
                     host,
                     order,
+                    isRepeatable(call),
                     (holder, turn) -> peers.call(holder, call, turn == 1 ? brief : request, limits.callTimeout()));
             poll.askUpTo(view.quorum());
             if (order.size() > view.quorum()) {
@@ -103,6 +126,8 @@ public final class Quorums {
         final List<Answer<A>> answers = new ArrayList<>(Group.FULL_SEATS);
         final List<String> reasons = new ArrayList<>();
         int asked;
+        int repeats;
+        long firstAnswerAt;
         boolean hasLookedAgain;
         boolean isLooking;
 
@@ -110,7 +135,9 @@ public final class Quorums {
                 Group group,
                 String site,
                 List<Holder> holders,
+                boolean isRepeatable,
                 BiFunction<Holder, Integer, CompletableFuture<Answer<A>>> ask) {
+            this.repeats = isRepeatable ? 0 : MOST_REPEATS;
             this.group = group;
             this.site = site;
             this.holders = holders;
@@ -127,6 +154,8 @@ public final class Quorums {
             if (!quorum.isDone() && answers.size() + reasons.size() == holders.size()) {
                 if (!hasLookedAgain) {
                     askSuccessors();
+                } else if (!isLooking && isWorthRepeating()) {
+                    repeat();
                 } else if (!isLooking) {
                     fail();
                 }
@@ -153,11 +182,35 @@ public final class Quorums {
             }
         }
 
+        /** While a successor joins, or copies a shard that was filled meanwhile, its group has no replica to spare for a moment. */
+        boolean isWorthRepeating() {
+            return repeats < MOST_REPEATS
+                    && !answers.isEmpty()
+                    && !reasons.isEmpty()
+                    && loop.nanos() - firstAnswerAt < limits.probeEvery().toNanos()
+                    && holders.stream().anyMatch(it -> it.id().rank() > 0);
+        }
+
+        void repeat() {
+            isLooking = true;
+            loop.after(FIRST_REST.multipliedBy(1L << (2 * repeats++)), () -> {
+                isLooking = false;
+                holders.addAll(holders.stream()
+                        .distinct()
+                        .filter(holder ->
+                                answers.stream().noneMatch(it -> it.from().equals(holder)))
+                        .toList());
+                askRest();
+            });
+        }
+
         void fail() {
 
             String why = holders.isEmpty()
                     ? "it has no replicas yet"
-                    : reasons.isEmpty() ? "a replica has started anew" : String.join("; ", reasons);
+                    : reasons.isEmpty()
+                            ? "a replica has started anew"
+                            : String.join("; ", new LinkedHashSet<>(reasons));
             String ring =
                     holders.isEmpty() ? "" : " of ring " + holders.get(0).node().ring();
             quorum.completeExceptionally(new Unavailable("a quorum" + ring + " in " + site + " (" + why + ")"));
@@ -190,10 +243,12 @@ public final class Quorums {
                 slow.passOver(holder);
                 groups.doubt(group.id());
                 if (reasons.size() == 1 && !quorum.isDone()) {
+
                     // Another may have been replaced and switched off, and then its call only times out.
                     troubled.watch(quorum, () -> groups.fresh(group).thenAccept(this::askThoseNewIn));
                 }
             } else if (!quorum.isDone()) {
+                firstAnswerAt = answers.isEmpty() ? loop.nanos() : firstAnswerAt;
                 answers.add(answer);
                 count(answer);
             }

@@ -81,6 +81,21 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
     }
 
     @Test
+    void aWriteAsksAgainWhileASuccessorJoins() {
+        successors.add(new Holder(new ReplicaId(7, "east", 2, 1), new NodeRef("new", "east", "hot", "", "2"), false));
+        CompletableFuture<Void> write = rows.write(STORAGE, List.of(NEW), true);
+        answer(0, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+        while (!sent.isEmpty()) {
+            sent.remove(0).answer.completeExceptionally(new Unavailable("not now"));
+        }
+
+        List.copyOf(timers).forEach(Runnable::run);
+        answer(2, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+
+        assertThat(write).isCompleted();
+    }
+
+    @Test
     void aFailureNamesTheNodesThatDidNotAnswer() {
         CompletableFuture<Void> write = rows.write(STORAGE, List.of(NEW), true);
         answer(0, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
