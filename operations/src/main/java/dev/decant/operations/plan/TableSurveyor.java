@@ -42,6 +42,7 @@ public final class TableSurveyor {
     private static final int MOST_MEASURED_IN_FULL = 2048;
 
     private static final int MEASURED_ROUGHLY_AT_ONCE = 2048;
+    private static final int PAGES_A_READ = 4;
 
     /** What a survey has found so far. */
     private record Findings(
@@ -80,19 +81,17 @@ public final class TableSurveyor {
     public CompletableFuture<TableSurvey> fresh() {
         if (latest == null || latest.isDone()) {
             long began = ports.loop().nanos();
-            latest = tablesAtRest()
-                    .thenCompose(atRest -> take(atRest, List.of()))
-                    .thenApply(survey -> {
-                        goodUntil = began + REUSE * (ports.loop().nanos() - began);
-                        return survey;
-                    });
+            latest = take(tablesAtRest(), List.of()).thenApply(survey -> {
+                goodUntil = began + REUSE * (ports.loop().nanos() - began);
+                return survey;
+            });
         }
         return latest;
     }
 
     /** One that begins now, and goes by the facts alone. */
     CompletableFuture<TableSurvey> exact() {
-        return take(Map.of(), List.of());
+        return take(CompletableFuture.completedFuture(Map.of()), List.of());
     }
 
     /** The same, and it counts every order that any site has taken. Needs every site. */
@@ -102,7 +101,7 @@ public final class TableSurveyor {
                         settings.limits().partitionPageLines())
                 .thenCompose(open -> Async.forEach(open, settings.limits().tablesMeasuredAtOnce(), this::fetch)
                         .thenCompose(fetched -> take(
-                                Map.of(),
+                                CompletableFuture.completedFuture(Map.of()),
                                 open.stream()
                                         .map(CatalogIndexes::tableOfOpenOrder)
                                         .toList())));
@@ -149,16 +148,19 @@ public final class TableSurveyor {
     }
 
     private CompletableFuture<List<MetadataRow>> all(MetadataPartition partition) {
-        return MetadataReads.all(ports, partition, settings.limits().partitionPageLines());
+        return MetadataReads.all(
+                ports, partition, PAGES_A_READ * settings.limits().partitionPageLines());
     }
 
     /** @param further tables that this site's directory may lack */
-    private CompletableFuture<TableSurvey> take(Map<String, MetadataRow> atRest, List<String> further) {
+    private CompletableFuture<TableSurvey> take(
+            CompletableFuture<Map<String, MetadataRow>> summaries, List<String> further) {
         CompletableFuture<Map<String, Capacity.Disk>> disks = sizer.disks();
         CompletableFuture<Map<String, Seating>> seatings = seatings();
         CompletableFuture<TableUsage.Readings> used = usage.read();
         return all(CatalogIndexes.DIRECTORY)
-                .thenCompose(listed -> used.thenCompose(readings -> {
+                .thenCompose(listed -> summaries.thenCompose(read -> used).thenCompose(readings -> {
+                    Map<String, MetadataRow> atRest = summaries.join();
                     List<String> names = Stream.concat(listed.stream().map(MetadataRow::key), further.stream())
                             .distinct()
                             .toList();

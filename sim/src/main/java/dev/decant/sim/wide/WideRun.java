@@ -43,24 +43,12 @@ public final class WideRun {
     private static final List<Key> KEYS =
             IntStream.range(0, 32).mapToObj(number -> Key.of("k" + number)).toList();
 
-    private record MoverLimits(Duration replaceAfter) implements Limits {
-        /** These tables stand for large ones, whose passes keep checkpoints. */
-        @Override
-        public long firstChunkBytes() {
-            return 1;
-        }
-
-        @Override
-        public long pageBytes() {
-            return 1;
-        }
-    }
-
-    private record NodeLimits() implements StoreLimits {
-        /** A digest that differs has its rows read again. With production's, that would be all of so small a table. */
-        @Override
-        public int leafRows() {
-            return 1;
+    private record MoverLimits(Duration replaceAfter, long firstChunkBytes, long pageBytes) implements Limits {
+        /** With an odd seed the tables count as large ones, whose passes keep checkpoints. */
+        static MoverLimits of(long seed) {
+            return seed % 2 == 0
+                    ? new MoverLimits(ofMinutes(1), Limits.STANDARD.firstChunkBytes(), Limits.STANDARD.pageBytes())
+                    : new MoverLimits(ofMinutes(1), 1, 1);
         }
     }
 
@@ -80,13 +68,15 @@ public final class WideRun {
         Map<String, Integer> rings =
                 Map.of(Backend.CATALOG, Group.FULL_SEATS, "hot", width.nodes() - cold, "cold", cold);
         world = new World(
-                seed, Run.SITES.subList(0, width.sites()), new SimulatedStore.Shape(rings, LEASE, new NodeLimits()));
+                seed,
+                Run.SITES.subList(0, width.sites()),
+                new SimulatedStore.Shape(rings, LEASE, StoreLimits.STANDARD));
         if (reader != null) {
             world.trace().tell(reader.lines(), reader.everyCall());
         }
         random = world.random();
         world.found();
-        deployment = new Deployment(world, new Deployment.Shape(3, 2, LEASE, new MoverLimits(ofSeconds(60)))).ready();
+        deployment = new Deployment(world, new Deployment.Shape(3, 2, LEASE, MoverLimits.of(seed))).ready();
         checker = new InvariantChecker(deployment);
         client = new Client(checker);
         watch = new Watch(world, checker.paths());

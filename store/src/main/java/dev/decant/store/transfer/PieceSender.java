@@ -41,6 +41,8 @@ import java.util.stream.IntStream;
  * receivers fetch what they lack.
  */
 final class PieceSender {
+    private static final int LEAVES_OF_EACH_SIZE = 8;
+
     private static final int FAR_PARTS_AT_ONCE = 16;
 
     private record Digests(Verify request, Extent extent) {}
@@ -200,7 +202,9 @@ final class PieceSender {
             long digest;
         };
         Extent extent = scan(snapshot, send, rest, row -> {
-            if (leaf.rows >= bench.limits().leafRows() && row.hash() != leaf.lastHash) {
+            // The first leaves are smaller, or one write would have each receiver read all of a small shard again.
+            if (leaf.rows >= Math.min(bench.limits().leafRows(), 1 + leaves.size() / LEAVES_OF_EACH_SIZE)
+                    && row.hash() != leaf.lastHash) {
                 leaves.add(new Leaf(row.hash(), leaf.digest));
                 leaf.rows = 0;
                 leaf.digest = 0;
