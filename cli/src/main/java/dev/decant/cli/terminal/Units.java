@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 
 /** Quantities as people write them. Sizes are decimal, as disks and networks are sold; what is unknown is a dash. */
@@ -17,7 +18,7 @@ public final class Units {
 
     private Units() {}
 
-    public static String bytes(Number bytes) {
+    public static String bytes(@Nullable Number bytes) {
         if (bytes == null) {
             return "-";
         }
