@@ -642,3 +642,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1962](1962-undoing-a-batch.md) A batch is undone by ordinary cancels, within the call.
 - [1880](1880-ordered-keys-and-a-race-of-separators.md) Ordered keys: pages that end within a hash, and creations that race with different separators.
 - [1881](1881-feeds-and-sealed-shards.md) Feeds, and why the entries of sealed shards still go from log to log.
+- [1840](1840-nodes-come-and-go.md) Nodes come and go: who names successors, and the races that were found.
