@@ -643,3 +643,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1880](1880-ordered-keys-and-a-race-of-separators.md) Ordered keys: pages that end within a hash, and creations that race with different separators.
 - [1881](1881-feeds-and-sealed-shards.md) Feeds, and why the entries of sealed shards still go from log to log.
 - [1840](1840-nodes-come-and-go.md) Nodes come and go: who names successors, and the races that were found.
+- [1860](1860-a-guest-takes-the-same-steps.md) Placements in some sites: a guest takes the same steps, on its host's replicas.
+- [1861](1861-groups-are-solved-for-and-then-dealt.md) Choosing groups, and a plan that evens out nodes.
+- [1862](1862-a-new-site-is-one-that-lost-its-disks.md) Adding a site.
