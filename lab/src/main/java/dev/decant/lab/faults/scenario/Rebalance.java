@@ -126,7 +126,8 @@ public final class Rebalance {
             // A server goes by what the nodes said a few seconds ago.
             run.pass(3, 3);
             Move move = table.await(table.start("hot", false), "promoted");
-            run.expect(
+            // A full node tells nothing of its shards.
+ disk.makeRoom(); run.cluster().awaitReady(node.name()); run.expect(
                     store.shardsOn(node).stream().noneMatch(it -> it.storage().equals(move.to())),
                     "the move has used the full node");
         } finally {
