@@ -637,6 +637,8 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1740](1740-the-promises-checked-from-outside.md) The promises, checked from outside: every run, what was found, and the review of the tests' successors.
 - [1641](1641-the-scenarios-runs.md) The scenarios' runs on the own store, with their failures.
 - [1761](1761-the-first-whole-runs.md) The first whole runs of 0.3.0: three races, and three seeds.
+- [1900](1900-rounds-take-turns-at-a-replica.md) Rounds take turns at a replica, and what a conditional write costs.
+- [1901](1901-deadlines-go-by-a-count.md) Deadlines go by a count, and patches keep their names.
 - [1960](1960-a-control-that-rested-on-luck.md) A control that rested on luck.
 - [1961](1961-tokens-share-a-server.md) Tokens share a server by a window of work, and a site's servers divide a token's rate.
 - [1962](1962-undoing-a-batch.md) A batch is undone by ordinary cancels, within the call.

@@ -15,6 +15,7 @@
  *   <li>{@code move}: {@code MoveStateMachine} says what comes next, {@code StepExecutor} does it, and a {@code
  *       StepWork} has the replicas fill, carry and purge.
  *   <li>{@code sites}: how the others go on without a site that is lost. {@code SiteFacts}.
+ *   <li>{@code rounds}: conditional writes, patches and expiry, which no move depends on. {@code Round}.
  * </ol>
  *
  * <p>{@code support} has loops and an encoding, and no rules. Each rule that is easy to take for needless is a {@link
