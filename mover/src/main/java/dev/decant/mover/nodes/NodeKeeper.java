@@ -7,6 +7,7 @@ import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
@@ -157,15 +158,22 @@ public final class NodeKeeper {
                         : stage;
             // Should it return, it takes a share again.
             case SETTLED -> dead.contains(node.name()) ? Standing.Stage.ARRIVING : stage;
-            case DRAINING ->
-                report.map(it -> it.replicas().isEmpty() && it.replaced().isEmpty())
-                                        .orElse(true)
-                                && survey.groupsOn(node).isEmpty()
-                        ? Standing.Stage.DRAINED
-                        : stage;
+            case DRAINING -> afterDraining(survey, node);
             case REMOVED, GIVEN_UP -> survey.groupsOn(node).isEmpty() ? Standing.Stage.GONE : stage;
             case DRAINED, GONE -> stage;
         };
+    }
+
+    /** A drain that could never end is called off: another site may have given the node a group that cannot move. */
+    private static Standing.Stage afterDraining(SiteSurvey survey, NodeRef node) {
+        List<Group> held = survey.groupsOn(node);
+        if (held.stream().anyMatch(it -> it.seats() < Group.FULL_SEATS)) {
+            return Standing.Stage.ARRIVING;
+        }
+        boolean hasFolders = survey.reportOf(node)
+                .filter(it -> !it.replicas().isEmpty() || !it.replaced().isEmpty())
+                .isPresent();
+        return held.isEmpty() && !hasFolders ? Standing.Stage.DRAINED : Standing.Stage.DRAINING;
     }
 
     private CompletableFuture<Void> conclude(SiteSurvey survey, NodeRef node, Standing.Stage stage) {

@@ -105,7 +105,7 @@ final class ReplicaPlanner {
                 .limit(MOST_IN_A_ROUND)
                 .forEach(seat -> placeFor(seat, false).ifPresent(to -> proposeUnlessBusy(seat, to)));
         seats.stream()
-                .filter(it -> sharesRackWithoutNeed(it) && it.group.isAtRest())
+                .filter(it -> (sharesRackWithoutNeed(it) || sharesNode(it)) && it.group.isAtRest())
                 .limit(MOST_IN_A_ROUND)
                 .forEach(seat -> placeFor(seat, false).ifPresent(to -> proposeUnlessBusy(seat, to)));
         List<PlannedNode> arriving = new ArrayList<>(nodes.values());
@@ -205,6 +205,11 @@ final class ReplicaPlanner {
 
     private boolean sharesRackWithoutNeed(Seat seat) {
         return hasEnoughRacks(seat) && seat.group.canMove() && seat.group.rackMates(seat.number, seat.node()) > 0;
+    }
+
+    /** Two movers may have named one node at once. */
+    private static boolean sharesNode(Seat seat) {
+        return seat.group.canMove() && seat.group.nodes.indexOf(seat.node()) < seat.number;
     }
 
     private boolean hasEnoughRacks(Seat seat) {

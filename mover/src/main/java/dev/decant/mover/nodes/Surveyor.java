@@ -11,7 +11,9 @@ import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -22,6 +24,9 @@ final class Surveyor {
 
     private final StoreClient store;
     private final NodeReports reports;
+
+    /** Groups that nodes have told of. Whoever made one may have failed before listing it. */
+    private final Set<Long> unlisted = new TreeSet<>();
 
     Surveyor(StoreClient store) {
         this.store = store;
@@ -60,9 +65,7 @@ final class Surveyor {
                                             .filter(it -> standings.of(it).stage() != Standing.Stage.GONE)
                                             .toList())
                                     .thenCompose(heard -> reports.readDoubtful(groups, site::equals, heard)
-                                            .thenApply(read -> groups.stream()
-                                                    .map(store.directory()::remember)
-                                                    .toList())
+                                            .thenCompose(read -> withUnlisted(groups, heard))
                                             .thenCompose(now -> withHolders(nodes, now, site)
                                                                     .size()
                                                             > nodes.size()
@@ -70,6 +73,26 @@ final class Surveyor {
                                                     : CompletableFuture.completedFuture(
                                                             new SiteSurvey(site, nodes, standings, heard, now))));
                         })));
+    }
+
+    private CompletableFuture<List<Group>> withUnlisted(List<Group> groups, Map<String, NodeCalls.Report> heard) {
+        Map<Long, Group> all = new TreeMap<>();
+        groups.forEach(it -> all.put(it.id(), store.directory().remember(it)));
+        List<Long> others = heard.values().stream()
+                .flatMap(it -> it.replicas().stream())
+                .map(it -> it.id().group())
+                .filter(id -> !all.containsKey(id) && !Group.isCatalog(id))
+                .distinct()
+                .sorted()
+                .toList();
+        return Async.forEach(
+                        others,
+                        READS_AT_ONCE,
+                        id -> Async.bestEffort(store.directory().group(id).thenAccept(group -> {
+                            all.put(id, group);
+                            unlisted.add(id);
+                        })))
+                .thenApply(read -> List.copyOf(all.values()));
     }
 
     /** A spare may hold the catalog before that can list it. It would pass for silent if it were not asked. */
@@ -89,7 +112,11 @@ final class Surveyor {
         return store.directory()
                 .groupIds(source)
                 .thenCompose(ids -> Async.forEach(
-                        ids, READS_AT_ONCE, id -> store.directory().group(id).thenAccept(it -> all.put(id, it))))
+                        Stream.concat(ids.stream(), unlisted.stream())
+                                .distinct()
+                                .toList(),
+                        READS_AT_ONCE,
+                        id -> store.directory().group(id).thenAccept(it -> all.put(id, it))))
                 .thenCompose(read -> store.charters().get())
                 .thenApply(charter -> Stream.concat(charter.catalogs().stream(), all.values().stream())
                         .filter(it -> it.holders().stream()

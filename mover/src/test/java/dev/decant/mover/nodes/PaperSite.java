@@ -65,6 +65,12 @@ final class PaperSite {
         standings.put(node.name(), new Standing(stage, 1));
     }
 
+    /** As a mover would that knew nothing of the other seats. */
+    void move(int seat, NodeRef to) {
+        groups.replaceAll((id, group) -> group.merge(
+                List.of(group.latestIn(SITE).get(seat).successorOn(to, 0).admit())));
+    }
+
     void silence(NodeRef node) {
         silent.add(node);
     }

@@ -81,6 +81,16 @@ class ReplicaPlannerTest {
     }
 
     @Test
+    void aNodeWithTwoSeatsOfAGroupGivesOneUp() {
+        PaperSite site = ring(3, 1, 1);
+        site.move(2, site.nodes().get(0));
+
+        assertThat(site.settle())
+                .extracting(Succession::to)
+                .containsExactly(site.nodes().get(2));
+    }
+
+    @Test
     void largerDisksTakeMore() {
         PaperSite site = ring(6, 3, 24);
         site.addNodes(3, 3, 16 * TB, ARRIVING);

@@ -121,11 +121,13 @@ final class Join {
                 });
     }
 
-    /** One machine must not hold a quorum. */
+    /** It may have been passed over so that its node can take another seat, and one machine should not hold a quorum. */
     private boolean sharesItsNode() {
-        return core.roster().group().latestIn(self.site()).stream()
-                .anyMatch(it -> it.seat() != self.seat()
-                        && it.node().name().equals(core.self().node().name()));
+        List<Holder> latest = core.roster().group().latestIn(self.site());
+        return latest.stream().noneMatch(it -> it.id().equals(self))
+                && latest.stream()
+                        .anyMatch(it -> it.seat() != self.seat()
+                                && it.node().name().equals(core.self().node().name()));
     }
 
     private CompletableFuture<Answer<PeerCalls.Position>> ping(Holder holder) {
