@@ -1,6 +1,5 @@
 package dev.decant.mover.groups;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.mover.config.Limits;
@@ -121,11 +120,7 @@ public final class DocumentExpiry {
 
     private CompletableFuture<?> sweep(long group, Amendments.Deadline passed) {
         return store.directory()
-                .group(group)
-                .thenCompose(view -> (view.isIn(settings.site())
-                                ? completedFuture(settings.site())
-                                : store.quorums().groups().hostOf(view, settings.site()))
-                        .thenApply(view::candidatesIn))
+                .usedBy(group, settings.site())
                 .thenCompose(holders -> dueShards(holders, 0, passed))
                 .thenCompose(due -> Async.forEach(
                         due.body().shards(), SHARDS_AT_ONCE, shard -> reported(expire(due.from(), shard, passed))));

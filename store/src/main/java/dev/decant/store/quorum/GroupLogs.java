@@ -130,13 +130,10 @@ public final class GroupLogs {
     /** Those in that seat first. */
     private CompletableFuture<List<Holder>> candidates(long group, int seat) {
         return quorums.groups()
-                .group(group)
-                .thenCompose(view -> (view.isIn(site())
-                                ? completedFuture(site())
-                                : quorums.groups().hostOf(view, site()))
-                        .thenApply(host -> view.candidatesIn(host).stream()
-                                .sorted(Comparator.comparingInt(it -> Math.floorMod(it.seat() - seat, view.seats())))
-                                .toList()));
+                .usedBy(group, site())
+                .thenApply(holders -> holders.stream()
+                        .sorted(Comparator.comparingInt(it -> Math.floorMod(it.seat() - seat, Group.FULL_SEATS)))
+                        .toList());
     }
 
     private <Q extends Record, A extends Record> CompletableFuture<Answer<A>> askAny(

@@ -3,6 +3,8 @@ package dev.decant.store.quorum;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,5 +31,19 @@ public interface GroupViews {
     /** The holders in this view have given no quorum. It gives a later one if that can be had soon, and never fails. */
     default CompletableFuture<Group> fresh(Group known) {
         return CompletableFuture.completedFuture(known);
+    }
+
+    /** The candidates that the site's processes ask, of which there is at least one. A new site may have none for a moment. */
+    default CompletableFuture<List<Holder>> usedBy(long id, String site) {
+        return group(id)
+                .thenCompose(view -> (view.isIn(site) ? CompletableFuture.completedFuture(site) : hostOf(view, site))
+                        .thenApply(view::candidatesIn))
+                .thenApply(holders -> {
+                    if (holders.isEmpty()) {
+                        doubt(id);
+                        throw new Unavailable("group " + Group.nameOf(id) + " to get its replicas in " + site);
+                    }
+                    return holders;
+                });
     }
 }
