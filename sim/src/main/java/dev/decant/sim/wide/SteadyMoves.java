@@ -29,6 +29,9 @@ final class SteadyMoves {
     /** The next mover repeats a load and a verification from their checkpoints, and so small a table has none to speak of. */
     private static final int READINGS_PER_CRASH = 2;
 
+    /** Of two orders that race, one is superseded, and rightly never purged. */
+    private static final Duration AN_ORDER_LANDS_WITHIN = Duration.ofSeconds(10);
+
     private static final double SHARE_THAT_MAY_READ_MORE = 0.01;
 
     private final Deployment deployment;
@@ -37,6 +40,7 @@ final class SteadyMoves {
     private final Watch watch;
     private final int rows;
     private final Set<String> moving = new HashSet<>();
+    private final Map<String, Long> mayBeOrderedAt = new HashMap<>();
 
     /** By the source's id, and then by site. */
     private final Map<String, long[]> scanned = new HashMap<>();
@@ -62,9 +66,11 @@ final class SteadyMoves {
 
     void orderOneOf(List<String> tables) {
         String table = random.pick(tables);
-        if (moving.contains(table)) {
+        long now = world.timeline().now();
+        if (moving.contains(table) || now < mayBeOrderedAt.getOrDefault(table, 0L)) {
             return;
         }
+        mayBeOrderedAt.put(table, now + AN_ORDER_LANDS_WITHIN.toNanos());
         MoveRequest request = new MoveRequest(
                 Optional.of(random.pick(world.placements())),
                 Optional.of(drawShards(random)),
