@@ -648,3 +648,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1860](1860-a-guest-takes-the-same-steps.md) Placements in some sites: a guest takes the same steps, on its host's replicas.
 - [1861](1861-groups-are-solved-for-and-then-dealt.md) Choosing groups, and a plan that evens out nodes.
 - [1862](1862-a-new-site-is-one-that-lost-its-disks.md) Adding a site.
+- [1920](1920-three-known-faults.md) An early `consistent`, a repair that started over, a circle of retirements, and a lapse without a flush.
+- [1921](1921-the-wide-run.md) The wide run: hundreds of nodes, and faults that never stop.
+- [1922](1922-what-grows-with-size.md) What grows with tables, nodes and data.
