@@ -108,7 +108,7 @@ final class CloneSource {
     private ClonePage read(Snapshot snapshot, PeerCalls.CloneCursor at) {
         List<PeerCalls.Pair> pairs = new ArrayList<>();
         List<PeerCalls.CloneCursor> next = new ArrayList<>(1);
-        long[] room = {core.limits().pageBytes()};
+        long[] room = {Math.min(core.limits().pageBytes(), core.limits().partBytes())};
         snapshot.raw().scan(Clone.COLUMNS.get(at.column()), at.from(), Layout.END, (key, value) -> {
             if (room[0] <= 0) {
                 next.add(new PeerCalls.CloneCursor(at.snapshot(), at.column(), key));
