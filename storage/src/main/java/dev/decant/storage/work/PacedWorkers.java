@@ -128,6 +128,7 @@ public final class PacedWorkers implements Workers {
                     priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER && !starvation.lasts(began);
             (givesWay ? idle : ordinary).execute(() -> {
                 long before = threadCpuNanos.getAsLong();
+                long waitedBefore = Starvation.waitedNanos() - (System.nanoTime() - began);
                 try {
                     piece.run();
                 } finally {
@@ -136,7 +137,7 @@ public final class PacedWorkers implements Workers {
                     lastNanos = cost;
                     owedNanos.addAndGet(cost - paid);
                     if (givesWay) {
-                        starvation.observe(began, System.nanoTime(), used);
+                        starvation.observe(System.nanoTime(), Starvation.waitedNanos() - waitedBefore, used);
                     }
                     freeThreads.release();
                 }

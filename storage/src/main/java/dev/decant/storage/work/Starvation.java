@@ -1,5 +1,8 @@
 package dev.decant.storage.work;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -15,9 +18,19 @@ final class Starvation {
     private long spellNanos;
     private long sinceNanos;
 
+    /** How long this thread has waited for a core so far, or just the time if the kernel does not say. Waiting for a disk is no starvation. */
+    static long waitedNanos() {
+        try {
+            return Long.parseLong(
+                    Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", -1)[1]);
+        } catch (IOException untold) {
+            return System.nanoTime();
+        }
+    }
+
     /** Of a piece that ran in the idle class. Each try may cost clients a pause, so a spell that recurs lasts longer. */
-    synchronized void observe(long began, long ended, long cpuNanos) {
-        if (ended - began > Math.max(LEAST_NANOS, TIMES_ITS_CPU * cpuNanos) && !lasts(ended)) {
+    synchronized void observe(long ended, long waitedNanos, long cpuNanos) {
+        if (waitedNanos > Math.max(LEAST_NANOS, TIMES_ITS_CPU * cpuNanos) && !lasts(ended)) {
             boolean recurs = spellNanos > 0 && ended - sinceNanos < 2 * spellNanos;
             spellNanos = recurs ? Math.min(4 * spellNanos, LONGEST_SPELL_NANOS) : FIRST_SPELL_NANOS;
             sinceNanos = ended;
