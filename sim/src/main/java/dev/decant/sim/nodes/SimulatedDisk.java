@@ -139,8 +139,8 @@ final class SimulatedDisk implements Disk {
     public CompletableFuture<Void> ingest(List<StagedFile> files) {
         List<Entry> all = files.stream()
                 .map(file -> ((File) file).entries)
-                .sorted(Comparator.comparing(entries -> entries.get(0).key(), Arrays::compareUnsigned))
                 .flatMap(List::stream)
+                .sorted(Comparator.comparing(Entry::key, Arrays::compareUnsigned))
                 .toList();
         expectAscending(all);
         DiskBatch batch = new DiskBatch();

@@ -199,4 +199,14 @@ abstract class DiskContract {
         }
         assertThat(Rows.of(seen)).isEqualTo(all).isEqualTo(rows(disk));
     }
+
+    /** As those of deadlines do. */
+    @Test
+    void filesThatOverlapAreIngestedTogether() {
+        Disk disk = open();
+        List<Disk.Entry> all = Rows.entries("a", 4);
+        await(disk.ingest(
+                List.of(stage(disk, List.of(all.get(1), all.get(3))), stage(disk, List.of(all.get(0), all.get(2))))));
+        assertThat(rows(disk)).isEqualTo(Rows.of(all));
+    }
 }

@@ -61,7 +61,7 @@ public interface Disk {
         return List.of();
     }
 
-    /** Like a write that puts all of the files' entries: <em>they replace what their keys had</em>. The files do not overlap. */
+    /** Like a write that puts all of the files' entries: <em>they replace what their keys had</em>. No key is in two of them. */
     CompletableFuture<Void> ingest(List<StagedFile> files);
 
     /** Gives back, soon and within the budget, the space of a range whose deletion has completed. */

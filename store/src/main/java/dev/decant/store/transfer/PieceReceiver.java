@@ -102,8 +102,9 @@ final class PieceReceiver {
         load.logged().forEach(row -> Pages.requireIntact(load.shard(), row));
         origins.put(load.shard(), originOf(run.shard(load.shard())).map(load.origin()::raise));
         CompletableFuture<Void> stored = CompletableFuture.allOf(
-                Async.forEach(shipment.parcels(), 1, parcel -> run.load(load.shard(), parcel, load.pace())),
-                storeLoose(load, shipment.pages()),
+                Async.forEach(shipment.parcels(), 1, parcel -> run.load(load.shard(), parcel, load.pace()))
+                        // Only then, since a file of loose rows may span a parcel.
+                        .thenCompose(ingested -> storeLoose(load, shipment.pages())),
                 write(load.shard(), load.logged()));
         verified.put(
                 load.shard(),
