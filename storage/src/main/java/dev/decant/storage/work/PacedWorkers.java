@@ -137,7 +137,9 @@ public final class PacedWorkers implements Workers {
                     lastNanos = cost;
                     owedNanos.addAndGet(cost - paid);
                     if (givesWay) {
-                        starvation.observe(System.nanoTime(), Starvation.waitedNanos() - waitedBefore, used);
+                        long waited = Starvation.waitedNanos() - waitedBefore;
+                        long ended = System.nanoTime();
+                        starvation.observe(ended - waited - used, ended, used);
                     }
                     freeThreads.release();
                 }

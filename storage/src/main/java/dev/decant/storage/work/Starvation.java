@@ -29,8 +29,8 @@ final class Starvation {
     }
 
     /** Of a piece that ran in the idle class. Each try may cost clients a pause, so a spell that recurs lasts longer. */
-    synchronized void observe(long ended, long waitedNanos, long cpuNanos) {
-        if (waitedNanos > Math.max(LEAST_NANOS, TIMES_ITS_CPU * cpuNanos) && !lasts(ended)) {
+    synchronized void observe(long began, long ended, long cpuNanos) {
+        if (ended - began > Math.max(LEAST_NANOS, TIMES_ITS_CPU * cpuNanos) && !lasts(ended)) {
             boolean recurs = spellNanos > 0 && ended - sinceNanos < 2 * spellNanos;
             spellNanos = recurs ? Math.min(4 * spellNanos, LONGEST_SPELL_NANOS) : FIRST_SPELL_NANOS;
             sinceNanos = ended;
