@@ -2,6 +2,7 @@ package dev.decant.store.catalog;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,17 +11,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /**
- * Lets the items that are added in one turn of the loop share a call. No batch waits for
+ * While several calls are under way, or lately were, lets the items that are added in one turn of the loop share the next. No batch waits for
  * another, so one that hangs holds up nothing that comes later.
  *
  * @param <K> what the items of one batch must have in common
  */
 final class TurnBatches<K, I, R> {
+    /** Up to here an item goes alone and at once. */
+    private static final int FEW_CALLS = 4;
+
+    /** A busy mover lets its items go in bursts, and the first few of each would else go alone. */
+    private static final long BUSY_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final ProtocolLoop loop;
     private final long mostWeight;
     private final BiFunction<K, List<I>, CompletableFuture<R>> send;
     private final Map<K, Batch> open = new HashMap<>();
+    private int underWay;
+    private long busyUntil;
 
     /** What a whole batch gave, and where the caller's item stood in it. */
     record Share<R>(R result, int index) {}
@@ -36,10 +44,15 @@ final class TurnBatches<K, I, R> {
         this.loop = loop;
         this.mostWeight = mostWeight;
         this.send = send;
+        this.busyUntil = loop.nanos();
     }
 
     CompletableFuture<Share<R>> add(K key, I item, long weight) {
-
+        if (underWay >= FEW_CALLS) {
+            busyUntil = loop.nanos() + BUSY_NANOS;
+        } else if (loop.nanos() - busyUntil >= 0) {
+            return call(key, List.of(item)).thenApply(result -> new Share<>(result, 0));
+        }
         Batch batch = open.get(key);
         if (batch == null || batch.weight + weight > mostWeight) {
             batch = begin(key);
@@ -57,7 +70,7 @@ final class TurnBatches<K, I, R> {
             // Closed first: a read that joined it later could miss a write that was acknowledged before that read
             // began.
             open.remove(key, batch);
-            Async.call(() -> send.apply(key, batch.items)).whenComplete((result, failure) -> {
+            call(key, batch.items).whenComplete((result, failure) -> {
                 if (failure == null) {
                     batch.result.complete(result);
                 } else {
@@ -66,5 +79,10 @@ final class TurnBatches<K, I, R> {
             });
         });
         return batch;
+    }
+
+    private CompletableFuture<R> call(K key, List<I> items) {
+        underWay++;
+        return Async.call(() -> send.apply(key, items)).whenComplete((result, failure) -> underWay--);
     }
 }
