@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /**
- * While several calls are under way, or lately were, lets the items that are added in one turn of the loop share the next. No batch waits for
+ * While several calls are under way, or a batch was large lately, lets the items that are added in one turn of the loop share the next. No batch waits for
  * another, so one that hangs holds up nothing that comes later.
  *
  * @param <K> what the items of one batch must have in common
@@ -48,9 +48,7 @@ final class TurnBatches<K, I, R> {
     }
 
     CompletableFuture<Share<R>> add(K key, I item, long weight) {
-        if (underWay >= FEW_CALLS) {
-            busyUntil = loop.nanos() + BUSY_NANOS;
-        } else if (loop.nanos() - busyUntil >= 0) {
+        if (underWay < FEW_CALLS && loop.nanos() - busyUntil >= 0) {
             return call(key, List.of(item)).thenApply(result -> new Share<>(result, 0));
         }
         Batch batch = open.get(key);
@@ -70,6 +68,9 @@ final class TurnBatches<K, I, R> {
             // Closed first: a read that joined it later could miss a write that was acknowledged before that read
             // began.
             open.remove(key, batch);
+            if (batch.items.size() >= FEW_CALLS) {
+                busyUntil = loop.nanos() + BUSY_NANOS;
+            }
             call(key, batch.items).whenComplete((result, failure) -> {
                 if (failure == null) {
                     batch.result.complete(result);
