@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -33,6 +34,9 @@ public final class PacedWorkers implements Workers {
 
     /** What a piece costs outside its own thread, in the loop, the network and the disk, for each of its own nanoseconds. */
     private static final double ELSEWHERE = 0.4;
+
+    /** A piece that takes longer may be waiting for a disk, and holds back no other. */
+    private static final long LONGEST_PIECE_NANOS = Duration.ofMillis(100).toNanos();
 
     private final String node;
     private final Executor loop;
@@ -99,6 +103,7 @@ public final class PacedWorkers implements Workers {
         private final WorkPriority priority;
         private final ExecutorService turns = Pools.of("work-turn", 1, MOST_QUEUED);
         private final AtomicLong owedNanos = new AtomicLong();
+        private int running;
 
         /** A piece is paid for beforehand, at the last one's cost, so that pieces begin evenly and not all at once. */
         private volatile long lastNanos = Duration.ofMillis(1).toNanos();
@@ -113,7 +118,27 @@ public final class PacedWorkers implements Workers {
             waiting.incrementAndGet();
         }
 
+        /** What a piece costs is known only at its end. After a cheap one, dear ones would else begin on all cores at once. */
+        private synchronized void enter(double cores) {
+            long deadline = System.nanoTime() + LONGEST_PIECE_NANOS;
+            try {
+                while (running > 0 && running + 1 > cores && deadline - System.nanoTime() > 0) {
+                    TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+            running++;
+        }
+
+        private synchronized void leave() {
+            running--;
+            notifyAll();
+        }
+
         private void admit(Runnable piece) {
+            boolean canWait = priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER;
+            enter(canWait ? budget.cores() : Double.POSITIVE_INFINITY);
             long paid = lastNanos;
             owedNanos.addAndGet(paid);
             do {
@@ -124,8 +149,7 @@ public final class PacedWorkers implements Workers {
             freeThreads.acquireUninterruptibly();
             waiting.decrementAndGet();
             long began = System.nanoTime();
-            boolean givesWay =
-                    priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER && !starvation.lasts(began);
+            boolean givesWay = canWait && !starvation.lasts(began);
             (givesWay ? idle : ordinary).execute(() -> {
                 long before = threadCpuNanos.getAsLong();
                 long waitedBefore = Starvation.waitedNanos() - (System.nanoTime() - began);
@@ -142,6 +166,7 @@ public final class PacedWorkers implements Workers {
                         starvation.observe(ended - waited - used, ended, used);
                     }
                     freeThreads.release();
+                    leave();
                 }
             });
         }
