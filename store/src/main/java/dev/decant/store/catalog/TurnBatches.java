@@ -2,7 +2,6 @@ package dev.decant.store.catalog;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /**
- * While several calls are under way, or a batch was large lately, lets the items that are added in one turn of the loop share the next. No batch waits for
+ * While several calls are under way, lets the items that are added in one turn of the loop share the next. No batch waits for
  * another, so one that hangs holds up nothing that comes later.
  *
  * @param <K> what the items of one batch must have in common
@@ -20,15 +19,11 @@ final class TurnBatches<K, I, R> {
     /** Up to here an item goes alone and at once. */
     private static final int FEW_CALLS = 4;
 
-    /** A busy mover lets its items go in bursts, and the first few of each would else go alone. */
-    private static final long BUSY_NANOS = Duration.ofSeconds(2).toNanos();
-
     private final ProtocolLoop loop;
     private final long mostWeight;
     private final BiFunction<K, List<I>, CompletableFuture<R>> send;
     private final Map<K, Batch> open = new HashMap<>();
     private int underWay;
-    private long busyUntil;
 
     /** What a whole batch gave, and where the caller's item stood in it. */
     record Share<R>(R result, int index) {}
@@ -44,11 +39,10 @@ final class TurnBatches<K, I, R> {
         this.loop = loop;
         this.mostWeight = mostWeight;
         this.send = send;
-        this.busyUntil = loop.nanos();
     }
 
     CompletableFuture<Share<R>> add(K key, I item, long weight) {
-        if (underWay < FEW_CALLS && loop.nanos() - busyUntil >= 0) {
+        if (underWay < FEW_CALLS) {
             return call(key, List.of(item)).thenApply(result -> new Share<>(result, 0));
         }
         Batch batch = open.get(key);
@@ -68,9 +62,6 @@ final class TurnBatches<K, I, R> {
             // Closed first: a read that joined it later could miss a write that was acknowledged before that read
             // began.
             open.remove(key, batch);
-            if (batch.items.size() >= FEW_CALLS) {
-                busyUntil = loop.nanos() + BUSY_NANOS;
-            }
             call(key, batch.items).whenComplete((result, failure) -> {
                 if (failure == null) {
                     batch.result.complete(result);
