@@ -127,7 +127,9 @@ public final class Rebalance {
             run.pass(3, 3);
             Move move = table.await(table.start("hot", false), "promoted");
             // A full node tells nothing of its shards.
- disk.makeRoom(); run.cluster().awaitReady(node.name()); run.expect(
+            disk.makeRoom();
+            run.cluster().awaitReady(node.name());
+            run.expect(
                     store.shardsOn(node).stream().noneMatch(it -> it.storage().equals(move.to())),
                     "the move has used the full node");
         } finally {
