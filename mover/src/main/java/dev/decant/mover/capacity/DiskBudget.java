@@ -7,9 +7,11 @@ import dev.decant.protocol.port.Capacity.Disk;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.row.PlacementName;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The disk space that each ring has left in this site, as moves are promised their share of it. A move's source counts
@@ -22,9 +24,15 @@ public final class DiskBudget {
     private final Map<String, Integer> copies = new HashMap<>();
     private final Map<String, Long> promised = new HashMap<>();
 
+    /** The placements that take nothing of this site's disks, though their rings have nodes here. */
+    private final Set<String> elsewhere = new HashSet<>();
+
     /** Placements on one ring each have their own used bytes, and the same free ones. */
     public DiskBudget(List<Placement> placements, Map<String, Disk> disks) {
         for (Placement placement : placements) {
+            if (!placement.sites().isEmpty() && !disks.containsKey(placement.name())) {
+                elsewhere.add(placement.name());
+            }
 
             Optional.ofNullable(disks.get(placement.name())).ifPresent(disk -> {
                 used.merge(placement.ring(), disk.usedBytes(), Long::sum);
@@ -37,7 +45,9 @@ public final class DiskBudget {
     /** All the disk of the placement's ring, used or free. */
     public Optional<Long> capacity(String placement) {
         String ring = PlacementName.parse(placement).ring();
-        return Optional.ofNullable(free.get(ring)).map(bytes -> bytes + requireNonNull(used.get(ring)));
+        return Optional.ofNullable(free.get(ring))
+                .filter(bytes -> !elsewhere.contains(placement))
+                .map(bytes -> bytes + requireNonNull(used.get(ring)));
     }
 
     /** In bytes of one copy, with no hope of compression. */

@@ -203,7 +203,10 @@ public final class MoveAdvisor {
 
     /** Unless every ring reports its disks, all are taken to be alike. */
     private double capacity(String placement) {
-        return survey.disks().size() < survey.placements().size()
+        return space.capacity(placement).isEmpty()
+                        || survey.placements().stream()
+                                .anyMatch(it ->
+                                        it.sites().isEmpty() && !survey.disks().containsKey(it.name()))
                 ? 1
                 : space.capacity(placement).orElseThrow();
     }

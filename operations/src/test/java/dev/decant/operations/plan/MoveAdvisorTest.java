@@ -36,6 +36,17 @@ class MoveAdvisorTest {
     }
 
     @Test
+    void aPlacementInOtherSitesNeitherNeedsThisOnesDisksNorHidesThem() {
+        placement("hot", 1000 * GB);
+        placement("hot-new", 3000 * GB);
+        placements.add(new Placement("far@hot", false, false).onlyIn(List.of("west")));
+        List.of("a", "b", "c", "d").forEach(name -> table(name, "hot", 64, 200 * GB, 0, 0));
+
+        assertThat(moves(advisor().rebalance())).containsExactly("a hot-new", "b hot-new", "c hot-new");
+        assertThat(moves(advisor().drain("hot", Optional.of("far")))).hasSize(4);
+    }
+
+    @Test
     void doesNotMoveATableThatWouldOnlyTipTheOtherWay() {
         placement("hot", 1000 * GB);
         placement("hot-new", 1000 * GB);
