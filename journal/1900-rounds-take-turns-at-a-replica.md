@@ -27,5 +27,8 @@ That was seen in the code, and not measured. With separate groups, 16 clients ma
 
 A round waits for three syncs and two reads, and a put for one of each. 200 votes counted as 200 in all six runs, in 11.6 to 25.4 s and about 17,500 tries, as those clients do not back off.
 
+**Plain requests** cost the same, within the noise. The commit that added rounds and its parent ran side by side, three times, with `lab bench requests --sites 1 --servers 1 --rate 2000`.
+Server and storage CPU for a request went from 425.5 to 430.1, from 648.6 to 642.9, and from 462.7 to 469.0 µs. Ballot groups came later, and are not in those figures.
+
 **What the simulator found.** The backstop raised `replicas-differed` 11 times in 60 runs, wrongly: heads cannot tell which of two amended rows with one root is ahead. It now fetches such rows before it complains.
 After a site has lost all three disks of a ballot group, a second try was judged anew. That is beyond what a site survives, and the guarantees say so.
