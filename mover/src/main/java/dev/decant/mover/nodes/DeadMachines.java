@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * An operator's word for a whole site: that the silent machines which keep groups from voting are gone. It needs no server, since none
@@ -82,11 +83,11 @@ public final class DeadMachines {
         for (NodeRef node : found.nodes) {
             survey = survey.with(node, Standing.Stage.GIVEN_UP);
         }
-        List<Holder> successors = new ReplicaPlanner(survey, Set.of())
-                .next().stream()
-                        .filter(Succession::isByWord)
-                        .map(it -> it.named(store))
-                        .toList();
+        // The first round may only free a spare that was named for a living seat.
+        List<Holder> first = namedByWord(survey);
+        List<Holder> successors = Stream.concat(first.stream(), namedByWord(survey.withHolders(first)).stream())
+                .distinct()
+                .toList();
         SiteSurvey after = survey;
         if (survey.groups().stream()
                 .filter(it -> after.voters(it) < it.quorum())
@@ -110,6 +111,14 @@ public final class DeadMachines {
                         .toList()))
                 .thenApply(recorded ->
                         successors.stream().map(Holder::node).distinct().toList());
+    }
+
+    private List<Holder> namedByWord(SiteSurvey survey) {
+        return new ReplicaPlanner(survey, Set.of())
+                .next().stream()
+                        .filter(Succession::isByWord)
+                        .map(it -> it.named(store))
+                        .toList();
     }
 
     /** Recording has told this process all that the nodes know, such as that another operator has been quicker. */

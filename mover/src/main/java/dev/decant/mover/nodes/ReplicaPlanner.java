@@ -172,7 +172,7 @@ final class ReplicaPlanner {
 
     private void giveWord(Seat seat) {
         if (seat.node().stage.isRemoved() || survey.isDown(seat.node().ref)) {
-            placeFor(seat, true).ifPresentOrElse(to -> propose(seat, to, true), () -> freeANodeFor(seat));
+            placeFor(seat, true).ifPresentOrElse(to -> propose(seat, to, true), () -> freeANodeFor(seat, true));
         } else {
             proposed.add(new Succession(seat.holder(), seat.holder().node(), 0, true));
         }
@@ -182,22 +182,23 @@ final class ReplicaPlanner {
     private void rebuild(Seat seat) {
         PlannedNode node = seat.node();
         if (seat.group.canMove() && (node.stage.isRemoved() || survey.isDown(node.ref))) {
-            placeFor(seat, true).ifPresentOrElse(to -> proposeUnlessBusy(seat, to), () -> freeANodeFor(seat));
+            placeFor(seat, true).ifPresentOrElse(to -> proposeUnlessBusy(seat, to), () -> freeANodeFor(seat, false));
         }
     }
 
     /** The only spare node may be named for another seat, where it cannot begin beside the dead. That seat then stays on its machine. */
-    private void freeANodeFor(Seat lost) {
+    private void freeANodeFor(Seat lost, boolean isByWord) {
         PlannedGroup group = lost.group;
         for (int number = 0; number < group.nodes.size(); number++) {
             Seat other = new Seat(group, number);
             Holder holding = group.group.admitted(survey.site(), number);
             if (number != lost.number
-                    && survey.votes(holding)
+                    && !survey.isDown(holding.node())
+                    && !survey.stageOf(holding.node()).isRemoved()
                     && other.node().takes
                     && other.node().hasRoom(group.bytes, true)
                     && !other.node().ref.name().equals(holding.node().name())) {
-                propose(other, requireNonNull(nodes.get(holding.node().name())), false);
+                propose(other, requireNonNull(nodes.get(holding.node().name())), isByWord);
                 return;
             }
         }

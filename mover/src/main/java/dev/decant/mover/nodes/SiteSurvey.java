@@ -83,4 +83,17 @@ public record SiteSurvey(
                 reports,
                 groups);
     }
+
+    SiteSurvey withHolders(List<Holder> more) {
+        return new SiteSurvey(
+                site,
+                nodes,
+                standings,
+                reports,
+                groups.stream()
+                        .map(group -> group.merge(more.stream()
+                                .filter(it -> it.id().group() == group.id())
+                                .toList()))
+                        .toList());
+    }
 }
