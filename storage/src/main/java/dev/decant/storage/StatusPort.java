@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.decant.server.json.Json;
 import dev.decant.wire.process.NettyLoop;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -98,9 +100,27 @@ final class StatusPort implements AutoCloseable {
         }
         oldestFirst.add(channel);
         channel.closeFuture().addListener(closed -> oldestFirst.remove(channel));
+        channel.pipeline().addLast(new ReadLimit());
         tls.ifPresent(it -> channel.pipeline()
                 .addLast(isLocal.test(channel) ? new OptionalSslHandler(it) : it.newHandler(channel.alloc())));
         channel.pipeline().addLast(new HttpServerCodec(), new OneAnswer());
+    }
+
+    /** Lies below TLS, which would answer key updates without end, for a peer that never reads. */
+    private static final class ReadLimit extends ChannelInboundHandlerAdapter {
+        private long bytesLeft = 256 << 10;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            bytesLeft -= bytes.readableBytes();
+            if (bytesLeft >= 0) {
+                context.fireChannelRead(bytes);
+            } else {
+                bytes.release();
+                context.close();
+            }
+        }
     }
 
     private CompletableFuture<FullHttpResponse> answer(HttpRequest request, boolean isLocal) {
