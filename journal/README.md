@@ -651,3 +651,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1920](1920-three-known-faults.md) An early `consistent`, a repair that started over, a circle of retirements, and a lapse without a flush.
 - [1921](1921-the-wide-run.md) The wide run: hundreds of nodes, and faults that never stop.
 - [1922](1922-what-grows-with-size.md) What grows with tables, nodes and data.
+- [1820](1820-what-a-request-costs.md) What a request costs: wake-ups, and what was done about the rest.
+- [1821](1821-a-write-in-one-request.md) The Java client proposes a write's version, so the usual write is one request.
+- [1822](1822-a-slow-stream-is-waited-out.md) Streams between sites were begun anew in a loop under overload.
