@@ -34,9 +34,10 @@ One machine of 32 cores ran nothing else. The commits took three turns each, and
 | µs a request, four sites, 12,000 a second | 1,269, 1,253, 1,217 | 806, 791, 829: 0.64 | 0.45: **missed** |
 | the same at 5,000, while the new store flushed and refilled its cache | 1,582, 1,439, 1,423 | 1,248, 1,264, 1,303: 0.88 | |
 | µs of the cluster for a document, in the second import of 300,000 | 418, 427, 428 | 190, 213, 201: 0.47 | 100, or 0.16: **missed** |
-| other keys' p99 of writes in ms, beside one key at 15,000 a second, in six turns | 74 to 182 | 6.3 to 8.6 | under 2 times |
-| the same in the turns between | 4.9 to 142 | 5.8 to 49 | |
+| other keys' p99 of writes in ms, beside one key at 15,000 a second, in turns of 8 s | 74 to 182 | 5.8 to 11.8, and once 49; median 6.9 | under 2 times |
+| the same in the turns between | 4.9 to 142 | 6.3 to 8.6 | |
 
+The imports ran on other cores of the same disk, during the hot key's first turns. Some of those turns began seconds late.
 The command takes 86 to 95 µs a document more, a third of it in the compilers. An import's profile is flat: two lookups, the write buffer, the log and the flush, at each of three replicas.
 
 **The cell** was imitated by pinning each of one site's three nodes, with a server, to two cores, while three other sites sent as much. At 7,200 requests a second in each, or 1,200 for each core, none failed in a minute, and the six cores were 62% busy.
@@ -50,8 +51,8 @@ A node was then killed at 4,320 a second. No request failed in three runs, but r
 A client may ask, with any call on a document, on which hosts that range of keys lies. It then prefers the servers there, and a server reads the document from its own host.
 A list of all ranges for each table was rejected: a client of 70,000 tables would fetch far more than it uses.
 
-Six nodes, each pinned to one core with a server, took 6,000 requests a second in turns. With hints a request took 676, 696 and 694 µs, and later 606, 584 and 580. In the turn after each, without, it took 678, 728 and 660, and 625, 553 and 552.
-So on loopback **nothing was gained**, and the compilers' progress was larger than any difference. The hint stays because it takes one of a get's two calls off the network, and the document with it, which one machine cannot price. The rig should decide.
+Six nodes, each pinned to one core with a server, took 6,000 requests a second in turns. With hints a request took 606, 584 and 580 µs. In the next turn, without, it took 625, 553 and 552.
+So on loopback **nothing was gained**, though the later turn was the warmer. The hint stays because it takes one of a get's two calls off the network, and the document with it, which one machine cannot price. The rig should decide.
 
 ## The load
 
