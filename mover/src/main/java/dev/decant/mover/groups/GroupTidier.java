@@ -13,6 +13,7 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -159,6 +160,10 @@ public final class GroupTidier {
 
     private CompletableFuture<Void> tidy(Group group, Round round) {
         List<Holder> holders = group.candidatesIn(settings.site());
+        if (holders.size() < group.quorum()) {
+            return CompletableFuture.failedFuture(
+                    new Unavailable("this site's first replicas of group " + Group.nameOf(group.id())));
+        }
         Map<String, CompletableFuture<TableFacts>> loaded = new HashMap<>();
         Function<String, CompletableFuture<TableFacts>> facts = table -> loaded.computeIfAbsent(table, catalog::load);
         List<Throwable> failures = new ArrayList<>();

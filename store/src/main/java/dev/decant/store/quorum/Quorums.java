@@ -188,13 +188,22 @@ public final class Quorums {
                     && !answers.isEmpty()
                     && !reasons.isEmpty()
                     && loop.nanos() - firstAnswerAt < limits.probeEvery().toNanos()
-                    && holders.stream().anyMatch(it -> it.id().rank() > 0);
+                    && hasSuccessor();
+        }
+
+        /** The replicas may know of one before this process does. */
+        boolean hasSuccessor() {
+            return holders.stream().anyMatch(it -> it.id().rank() > 0)
+                    || answers.stream()
+                            .flatMap(it -> it.voice().terms().stream())
+                            .anyMatch(it -> it.rank() > 0);
         }
 
         void repeat() {
             isLooking = true;
             loop.after(FIRST_REST.multipliedBy(1L << (2 * repeats++)), () -> {
                 isLooking = false;
+                hasLookedAgain = false;
                 holders.addAll(holders.stream()
                         .distinct()
                         .filter(holder ->
