@@ -33,6 +33,8 @@ abstract class FeedCases {
         assertThat(reported).isEqualTo(written);
         acknowledge(api, "all", unacknowledged).expect(200);
 
+        // The first gives every site the rows, and the second the entries that each has logged for them.
+        sites.repair("fed-new");
         sites.repair("fed-new");
         sites.awaitState(
                 api.post("/v1/tables/fed-new/moves", "{'shards':2,'retain':'0s'}")
