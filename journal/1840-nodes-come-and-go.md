@@ -26,6 +26,9 @@ None of the options that lost was built, so they have no figures.
 - **A spare was named for a living seat, and then another seat died.** It could neither begin there nor take the dead seat. The living seat is now named back onto its own machine.
 - **A node was switched off 1.6 s after its successor had joined.** A server had not heard of that, lost one call to another replica, and waited out the dark one until its lease had lapsed. A poll in trouble now asks successors, and `drained` waits 5 s.
 - **A shard that was filled while a successor joined lay on two replicas for about a second.** One lost call then failed a request. Reads and writes of such groups now ask again, for up to half a second.
+- **One node was named for two seats of a group at once,** and the rule against that made both wait for ever. Now both join, and one moves on.
+- **Another site gave a draining node a group that cannot move.** Such a drain is now called off.
+- **Once the health port spoke TLS, a stranger could send it key updates without end.** An existing test found that, and the port now bounds what it reads.
 - The planner's first rules left a disk 33% from even with two placements, and copied 1.33 times the needed bytes when a ring shrank node by node.
 
 ## The runs
@@ -39,5 +42,6 @@ All shared six cores with other work, so their times say little. Each scenario i
 | `given-up-node` | 0 of 3,050 requests failed, and the row was read in both sites |
 | `by-hand/a-crowded-node-rebuilds-all-replicas` | 322 MB were rebuilt on a disk that they filled by three quarters |
 | 200 seeds in which a third of the faults were changes of machines | 2,161 successors. One seed found the dark node above, and one failed a check of conditional writes |
+| 133 and 81 more, on later code | 5 and 2 failed. Five are above, and one was a feed beside a dead node. One passed when it was replayed on newer code, so its cause is not known |
 
 The message to systemd was seen on a socket of the test's own. No node has run under systemd itself.
