@@ -99,6 +99,16 @@ public final class KeyRequest {
         }
     }
 
+    /** As its client knew it just before then. */
+    KeyRequest asOf(long nanos) {
+        KeyRequest earlier = new KeyRequest(id, site, wish, began);
+        if (ended < nanos) {
+            earlier.hear(told, ended);
+            earlier.others.putAll(others.headMap(nanos));
+        }
+        return earlier;
+    }
+
     boolean is(Verb verb) {
         return wish.verb == verb;
     }

@@ -38,14 +38,20 @@ public final class RoundHistory {
         return all.get(all.size() - 1);
     }
 
-    /** Judges the answers that came before then, and gives their number. */
+    /** Judges the answers that came before then, and gives their number. A later answer says nothing about them either. */
     public int check(long untilNanos) {
+        RoundHistory earlier = new RoundHistory(name, clockRate);
+        all.forEach(it -> earlier.all.add(it.asOf(untilNanos)));
+        return earlier.checkAll();
+    }
+
+    private int checkAll() {
         List<KeyRequest> answered =
-                all.stream().filter(it -> it.ended < untilNanos).toList();
+                all.stream().filter(it -> it.told.status() != Status.UNKNOWN).toList();
         Map<String, String> documents = new HashMap<>();
         Map<KeyRequest, List<Version>> bases = new HashMap<>();
         for (KeyRequest it : answered) {
-            require(it.others.headMap(untilNanos).isEmpty(), it, "other tries got %s", it.others.values());
+            require(it.others.isEmpty(), it, "other tries got %s", it.others.values());
             List<KeyRequest> inSite = answered.stream()
                     .filter(other -> other.site == it.site && other.isOk())
                     .toList();
