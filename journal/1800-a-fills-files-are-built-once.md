@@ -47,5 +47,5 @@ The four changes were measured only together. [1801](1801-what-still-keeps-moves
 | option | why not |
 | --- | --- |
 | Ingest over the rows that are there, with a second file that puts them back | RocksDB would still flush the write buffer first |
-| Let the read-back come from the kernel's cache | It would no longer see what the disk has, and three runs with it showed no clear gain |
+| Let the read-back come from the kernel's cache | It would no longer see what the disk has, and the runs with it showed no clear gain |
 | A quicker level of Zstd | Cold placements exist for their size |

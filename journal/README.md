@@ -637,6 +637,8 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1740](1740-the-promises-checked-from-outside.md) The promises, checked from outside: every run, what was found, and the review of the tests' successors.
 - [1641](1641-the-scenarios-runs.md) The scenarios' runs on the own store, with their failures.
 - [1761](1761-the-first-whole-runs.md) The first whole runs of 0.3.0: three races, and three seeds.
+- [1800](1800-a-fills-files-are-built-once.md) A fill's files are built once, at the source, and cross in small parts.
+- [1801](1801-what-still-keeps-moves-noticed.md) Two faults of the pacing, and what still keeps moves noticed.
 - [1900](1900-rounds-take-turns-at-a-replica.md) Rounds take turns at a replica, and what a conditional write costs.
 - [1901](1901-deadlines-go-by-a-count.md) Deadlines go by a count, and patches keep their names.
 - [1960](1960-a-control-that-rested-on-luck.md) A control that rested on luck.
