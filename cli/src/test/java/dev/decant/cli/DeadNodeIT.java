@@ -59,8 +59,8 @@ class DeadNodeIT {
         eventually(() -> assertThat(decant("status"))
                 .contains("2/3 up", "down: " + DEAD + "; ring hot is one failure from an outage"));
         assertThat(decant("node", "list"))
-                .containsPattern(DEAD + " +us-east +hot +down +- +-")
-                .containsPattern("us-east-hot-2 +us-east +hot +up +\\d");
+                .containsPattern(DEAD + " +us-east +hot +rack1 +down +\\d+ +- +-")
+                .containsPattern("us-east-hot-2 +us-east +hot +rack1 +up +\\d+ +\\d");
     }
 
     @Test
