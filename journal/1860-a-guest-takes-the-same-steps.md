@@ -24,3 +24,5 @@ Every run was forced to have two such placements. Of 296 runs, with 1,219 moves,
 ## What it costs
 
 A fill from another site sends the rows to each of the three receivers. A guest whose old copy was filled at another moment than its host's may compare that copy in full across the sites, once. Neither has been optimized.
+
+In the scenario `some-sites`, in its short form but with four sites, a table went to two of them and back, and none of 9,104 requests failed. Nor did any of 13,557 with kills at each step. Four failed in the cut, as they must.

@@ -19,3 +19,5 @@ The next real run got to 18% only. The new node of one site had come after the n
 Plans count bytes before compression. Bytes on disk change with each flush and compaction, so a second plan would find something new. Tables that compress very differently can leave the disks less even than the plan says.
 
 A plan for 1,100 nodes, 2,900 groups and 70,000 tables had 2,285 moves and took 15.6 s on a busy machine. So plans now run off the server's loop.
+
+After both changes, the files of seven real nodes were within 9% of even in one run and 11% in another, and each second plan was empty. The first of those runs then failed in the scenario itself, which asked a full node for its shards.

@@ -19,3 +19,7 @@ Every run was forced to add a site. Of 172 runs, with 1,520 moves, four failed, 
 - One: a trial ring had grown, and the simulated operator offered too few nodes.
 
 A story found that a mover which never settled anything never learnt of the site's catalog.
+
+## On real processes
+
+In the scenario `add-site`, in its short form but with four sites, a fifth joined during a batch, and none of the old sites' 28,465 requests failed. Afterwards 521 did, while a build and another cluster ran on the same six cores. That is the likely cause, but it was not shown.
