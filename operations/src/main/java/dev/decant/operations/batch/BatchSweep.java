@@ -66,8 +66,11 @@ public final class BatchSweep {
 
     /** After a rollback, the old copy is the one that the batch made. */
     CompletableFuture<Void> expire(MoveCommands.Started line) {
-        MoveStatus move = isUndone(line) ? line.latest() : line.move();
-        return move.step() == Step.PURGED
+        boolean isLatestItsRollback =
+                isUndone(line) && line.latest().from().equals(line.move().to());
+        MoveStatus move = isLatestItsRollback ? line.latest() : line.undoneBy().orElse(line.move());
+        boolean wasCancelled = !move.step().isAtLeast(Step.PROMOTED) && move.superseded();
+        return wasCancelled || move.step() == Step.PURGED
                 ? Async.done()
                 : moves.expire(move.table(), move.id()).thenAccept(this::note);
     }

@@ -34,8 +34,12 @@ public final class MoveCommands {
     /** How many moves one page of a filtered listing looks at. */
     private static final int LISTING_SCAN = 1000;
 
-    /** A move, and the latest of its table, which may be the same. */
-    public record Started(MoveStatus move, MoveStatus latest) {}
+    /**
+     * A move, and the latest of its table, which may be the same.
+     *
+     * @param undoneBy the rollback for whose sake the move's target is still retained, if there is one
+     */
+    public record Started(MoveStatus move, MoveStatus latest, Optional<MoveStatus> undoneBy) {}
 
     private final Ports ports;
     private final CatalogAccess catalogAccess;
@@ -135,8 +139,19 @@ public final class MoveCommands {
                         .map(incarnation -> commandQueue
                                 .findRepeated(facts, keyOf(incarnation.number(), request), any -> true)
                                 .thenApply(found -> found.map(move -> new Started(
-                                        brief(facts, move), brief(facts, incarnation.latestMove(settings.sites()))))))
+                                        brief(facts, move),
+                                        brief(facts, incarnation.latestMove(settings.sites())),
+                                        rollbackOf(facts, incarnation, move)))))
                         .orElse(CompletableFuture.completedFuture(Optional.empty())));
+    }
+
+    private Optional<MoveStatus> rollbackOf(TableFacts facts, TableIncarnation incarnation, OrderState move) {
+        return incarnation.stillRetained(settings.sites()).stream()
+                .filter(spared -> move.order().targets(spared.storage()))
+                .flatMap(spared -> incarnation.find(spared.by()).stream())
+                .filter(keeper -> keeper.order().target().equals(StatusReporter.from(facts, move)))
+                .findFirst()
+                .map(keeper -> brief(facts, keeper));
     }
 
     private static String keyOf(int incarnation, MoveRequest request) {

@@ -334,6 +334,26 @@ class BatchTest {
         assertThat(table("t0").storages()).hasSize(2);
     }
 
+    @Test
+    @Tag("slow")
+    void anExpiryLeavesTheCopyThatAnotherMovesRollbackRetains() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold");
+        await(() -> status(EAST).state() == State.DONE);
+        List<BatchSweep.Ordered> back = rollBack(EAST).ordered();
+        world.runFor(Duration.ofSeconds(10));
+        apply(EAST, "batch later\nt0 shards=2");
+        world.runFor(Duration.ofSeconds(10));
+        ask(EAST, server -> server.batches().rollBack("later", "test"));
+        world.runFor(Duration.ofSeconds(10));
+
+        BatchSweep.Outcome outcome = ask(EAST, server -> server.batches().expire("b"));
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(outcome.ordered()).isEqualTo(back);
+        assertThat(table("t0").storages()).anyMatch(it -> it.shards() == 2);
+    }
+
     private BatchSweep.Outcome rollBack(int site) {
         return ask(site, server -> server.batches().rollBack("b", "test"));
     }
