@@ -43,5 +43,6 @@ All shared six cores with other work, so their times say little. Each scenario i
 | `by-hand/a-crowded-node-rebuilds-all-replicas` | 322 MB were rebuilt on a disk that they filled by three quarters |
 | 200 seeds in which a third of the faults were changes of machines | 2,161 successors. One seed found the dark node above, and one failed a check of conditional writes |
 | 133 and 81 more, on later code | 5 and 2 failed. Five are above, and one was a feed beside a dead node. One passed when it was replayed on newer code, so its cause is not known |
+| 120 more | One failed: a node kept its empty folder of a group that had never been listed for it. It now reads every group that it holds |
 
 The message to systemd was seen on a socket of the test's own. No node has run under systemd itself.

@@ -243,12 +243,21 @@ public final class StoreNode implements Network.Service {
                                         .thenAccept(
                                                 it -> isRemoved |= it.stage().isRemoved()),
                                 store.catalogHolders().compareWithCopy(self).thenRun(this::hostCatalogs))
-                        .thenCombine(directory.groupIdsOf(self.name()), (read, ids) -> ids))
+                        .thenCombine(directory.groupIdsOf(self.name()), (read, ids) -> withHosted(ids)))
                 .thenCompose(ids -> Async.map(ids, id -> directory.readGroup(id).thenAccept(this::host)))
                 .thenCompose(all -> Async.bestEffort(keepNote(true)))
                 .whenComplete((learnt, failure) -> unlearnt = failure == null || unlearnt.isEmpty()
                         ? ""
                         : "the catalog: " + Async.cause(failure).getMessage());
+    }
+
+    /** A group that was never listed for this node may have replaced it all the same. */
+    private List<Long> withHosted(List<Long> listed) {
+        return Stream.concat(
+                        listed.stream(),
+                        hosted.keySet().stream().map(ReplicaId::group).filter(it -> !Group.isCatalog(it)))
+                .distinct()
+                .toList();
     }
 
     private void spreadSuccessors() {
@@ -337,7 +346,8 @@ public final class StoreNode implements Network.Service {
                 .filter(it -> !Group.isCatalog(it.id()))
                 .map(store.directory()::remember)
                 .filter(group -> group.holders().stream()
-                        .anyMatch(it -> it.node().name().equals(self.name()) && !group.isSuperseded(it.id())))
+                        .anyMatch(it -> it.node().name().equals(self.name())
+                                && (hosted.containsKey(it.id()) || mayHaveFolder(group, it))))
                 .distinct()
                 .toList();
         NodeNote note = new NodeNote(self.name(), store.charters().known().orElseThrow(), groups, isWhole, isRemoved);
