@@ -2,13 +2,13 @@
 // Clients use every call for documents while their tables move, processes fail and machines come and go. Each answer is held to the API's promises.
 // MINUTES says how long. CALLS and FAULTS choose among those below and in lib-storm.js, with commas between them. With STEADY=1 no request may fail.
 'use strict';
-const {cluster, sleep, say, fresh, range, probe} = require('../lib');
+const {spawnSync, dir, cluster, sleep, say, fresh, range, probe} = require('../lib');
 const {clock, chance, between, pick, same, tally, count, check, judge, sites, ask, insist, list, eventually, createTable} = require('./lib-record');
 const {WORKLOADS, openFeeds} = require('./lib-workloads');
 const {storm, FAULTS, CHANGES} = require('./lib-storm');
 
 const {env} = process, minutes = +(env.MINUTES ?? 4);
-const calls = ['plain', ...(env.CALLS ?? 'atLeast,prefixes,feeds,conditions,patches,expiry,collect,some-sites').split(',')];
+const calls = ['plain', ...(env.CALLS ?? 'atLeast,prefixes,feeds,conditions,patches,expiry,collect,some-sites,bulk').split(',')];
 const faults = env.FAULTS?.split(',') ?? Object.keys({...FAULTS, ...CHANGES});
 const expected = new Map(), placements = ['hot', 'cold'];
 const run = {name: fresh('storm'), on: true, has: call => calls.includes(call), rest: () => sleep(between(0, 0.4)),
@@ -63,6 +63,8 @@ probe('all-calls-in-a-storm', async () => {
   const states = await agreedStates();
   for (const lastCheck of lastChecks.flat().filter(Boolean)) await lastCheck();
   if (checkFeeds) await checkFeeds(states);
+  const alarms = spawnSync('grep', ['-r', '-m1', '--include=*.log', 'invariant-broken', `${dir}/logs`]).stdout.toString();
+  check('no process finds an invariant broken', !alarms, alarms);
   if (env.STEADY) check('no request fails', !tally['failed requests'], tally['failed requests']);
   say(JSON.stringify(tally));
   judge();

@@ -171,6 +171,38 @@ const expiries = run => inEverySite(1, async site => {
   }
 });
 
+/** Enough rows for moves to go by files and in pieces: plain, patched, deleted and expiring ones, half of them under one prefix. They are scanned again and again. */
+async function bulk(run) {
+  const [site] = sites(), wanted = new Map(run.tables.map(table => [table, new Map()]));
+  async function writeAll(ops) {
+    const post = async some => {
+      for (let results; ; await sleep(0.3)) if ((results = (await ask(site, 'POST', '/v1/batch?reserved=true', {ops: some})).json.results)?.every(isDefinite)) return results;
+    };
+    const reserved = await post(ops.map(({table, key}) => ({op: 'reserve', table, key})));
+    for (const [i, {status, version}] of (await post(ops.map((op, at) => ({...op, reservation: reserved[at].reservation})))).entries()) {
+      const {op, table, key, doc, ttl} = ops[i], rows = wanted.get(table);
+      if (status === 410) await writeAll([ops[i]]);
+      else if (op === 'delete') rows.delete(key);
+      else if (!ttl) rows.set(key, {version, doc: op === 'put' ? doc : patched(rows.get(key).doc, doc)});
+    }
+  }
+  await Promise.all(run.tables.map(async table => {
+    for (const part of range(40)) {
+      const rows = range(500).map(i => ({table, key: i % 2 ? `bulk/${part}-${i}` : `bulk-${part}-${i}/`}));
+      await writeAll(rows.map((row, i) => ({...row, op: 'put', doc: {text: noise(i ? 1200 : 600000)}})));
+      await writeAll(rows.slice(10, 40).map((row, i) => ({...row, ...[{op: 'delete'}, {op: 'patch', doc: {i}}, {op: 'put', key: `bulk/brief-${row.key}`, doc: {}, ttl: '40s'}][i % 3]})));
+    }
+  }));
+  const scan = async table => {
+    const found = (await list(site, table)).filter(it => it.key.startsWith('bulk')), lasting = found.filter(it => !it.key.includes('brief')), rows = wanted.get(table);
+    const wrong = lasting.filter(({key, ...state}) => !same(state, rows.get(key)));
+    check('a scan is whole', lasting.length === rows.size && !wrong.length, table, lasting.length, rows.size, wrong.slice(0, 5).map(it => it.key));
+    return found.length === lasting.length;
+  };
+  for (; run.on; await sleep(5)) await scan(pick(run.tables));
+  for (const table of run.tables) await eventually('a ttl ends its document', 200, () => scan(table), () => table);
+}
+
 /** Opens a feed in each site. Its consumers drop some pages unacknowledged, and repeat old acks. Gives the check of what they have. */
 async function openFeeds(run) {
   const checks = await inEverySite(1, async site => {
@@ -206,5 +238,5 @@ async function openFeeds(run) {
 }
 
 /** Each with the kind of call that it needs. */
-const WORKLOADS = [['plain', bursts], ['plain', ledger], ['conditions', counters], ['patches', sharedPatches], ['prefixes', lists], ['expiry', expiries]];
+const WORKLOADS = [['plain', bursts], ['plain', ledger], ['conditions', counters], ['patches', sharedPatches], ['prefixes', lists], ['expiry', expiries], ['bulk', bulk]];
 module.exports = {WORKLOADS, openFeeds};
