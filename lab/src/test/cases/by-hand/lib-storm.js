@@ -1,7 +1,7 @@
 // Faults and changes of machines, a few at once. Each undoes itself, and no site has two bad disks at a time.
 'use strict';
 const {fs, spawnSync, cluster, of, now, alive, sleep, say, range, must, kill, listens, reboot, starting, command} = require('../lib');
-const {clock, note, chance, between, pick, count, check, sites, useSite, ask, insist, eventually} = require('./lib-record');
+const {clock, note, chance, between, pick, count, check, sites, useSite, ask, insist, list, eventually} = require('./lib-record');
 
 const taken = new Set(), removed = new Set();
 const rest = (least, most) => sleep(between(least, most));
@@ -141,10 +141,15 @@ const CHANGES = {
     const site = 'sa-east';
     if (sites().includes(site)) return;
     say('add-site');
+    const {tables} = (await insist(() => ask(sites()[0], 'GET', '/v1/tables'))).json;
+    const ledgerIn = async where => (await Promise.all(tables.map(it => list(where, it.name)))).flat().map(it => it.key).filter(key => key.startsWith('ledger'));
+    const before = (await Promise.all(sites().map(ledgerIn))).flat();
     await verb('cluster', 'add-site', site);
     for (const server of of('server', site)) if (!await eventually('a new site serves', 600, () => listens(server), async () => (await ask(sites()[0], 'GET', '/v1/sites')).json)) throw new Error('no new site');
     useSite(site);
     say('the new site serves');
+    const held = new Set(await ledgerIn(site));
+    check('a new site holds its tables', before.every(key => held.has(key)), before.filter(key => !held.has(key)));
   },
 };
 

@@ -5,7 +5,12 @@ const {sleep, range, noise} = require('../lib');
 const {clock, chance, between, pick, same, count, check, sites, ask, isDefinite, insist, query, alone, send, read, settle, list, eventually, patched} = require('./lib-record');
 
 let serial = 0;
-const inEverySite = (clients, client) => Promise.all(sites().flatMap(site => range(clients).map(i => client(site, `${site}-${i}`))));
+/** Also in a site that is added meanwhile. */
+async function inEverySite(run, clients, client) {
+  const started = {};
+  for (; run.on; await sleep(0.1)) for (const site of sites()) started[site] ??= range(clients).map(i => client(site, `${site}-${i}`));
+  return Promise.all(Object.values(started).flat());
+}
 const stateOf = answer => answer.status === 200 ? {doc: answer.json, version: answer.version} : {};
 
 function anyWrite(run, table, key, {version}, stale) {
@@ -30,7 +35,7 @@ const hasAnOrder = (state, calls) => !calls.length || calls.some(first => {
 });
 
 /** Up to six calls on one key at once, and then a read: one order must explain all their answers. */
-const bursts = run => inEverySite(3, async (site, client) => {
+const bursts = run => inEverySite(run, 3, async (site, client) => {
   const anew = () => ({table: pick(run.tables), key: `burst-${client}/${++serial}`, state: {}, greatest: ''}), keys = range(4).map(anew);
   while (run.on) {
     const it = pick(keys), {table, key, state} = it;
@@ -56,7 +61,7 @@ const bursts = run => inEverySite(3, async (site, client) => {
 });
 
 /** Keys that are written once, so that no later write hides a loss. */
-const ledger = run => inEverySite(2, async (site, client) => {
+const ledger = run => inEverySite(run, 2, async (site, client) => {
   for (const written = []; run.on; await run.rest()) {
     const op = {op: 'put', table: pick(run.tables), key: `ledger-${++serial}/${client}`, doc: {text: noise(pick([40, 400, 4000]))}, ...run.has('conditions') && chance(0.3) && {ifNoneMatch: '*'}};
     const answer = await settle(site, op);
@@ -69,7 +74,7 @@ const ledger = run => inEverySite(2, async (site, client) => {
 });
 
 /** Four writers of one site raise one number by If-Match. */
-const counters = run => inEverySite(1, async site => {
+const counters = run => inEverySite(run, 1, async site => {
   const table = pick(run.tables), key = `counter-${site}`, writerOf = new Map(), refused = new Set();
   let least = 0;
   await settle(site, {op: 'put', table, key, doc: {n: 0, w: 0}});
@@ -97,14 +102,15 @@ const counters = run => inEverySite(1, async site => {
 
 /** Clients of all sites patch a field each of one document. */
 async function sharedPatches(run) {
-  const table = pick(run.tables), key = 'patched', textOf = new Map(), last = {}, least = Object.fromEntries(sites().map(site => [site, {version: '', fields: {}}]));
+  const table = pick(run.tables), key = 'patched', textOf = new Map(), last = {}, least = {};
   await settle(sites()[0], {op: 'put', table, key, doc: {}});
   for (const site of sites()) while ((await read(site, table, key)).status !== 200) await sleep(0.2);
   const raise = (known, version, fields) => {
     if (version > known.version) known.version = version;
     for (const [name, n] of Object.entries(fields)) known.fields[name] = Math.max(known.fields[name] ?? 0, n);
   };
-  await inEverySite(2, async (site, client) => {
+  await inEverySite(run, 2, async (site, client) => {
+    least[site] ??= {version: '', fields: {}};
     for (let n = 1; run.on; n++, await run.rest()) {
       const greatest = least[site].version, answer = await settle(site, {op: 'patch', table, key, doc: {[client]: n}});
       if (answer.status === 410 || !check('a patch raises the version', answer.version > greatest, table, greatest, answer)) continue;
@@ -123,7 +129,7 @@ async function sharedPatches(run) {
 }
 
 /** Each client changes the keys of one prefix, and lists them in slow, small pages. */
-const lists = run => inEverySite(1, async (site, client) => {
+const lists = run => inEverySite(run, 1, async (site, client) => {
   const table = run.tables.at(-1), head = `list-${client}/`, held = new Map(), byBytes = (a, b) => Buffer.compare(Buffer.from(a), Buffer.from(b));
   const anyKey = (most = 3) => head + range(Math.floor(between(0, most + 1))).map(() => pick(['a', 'b', '/', 'é', '\uffee', '😀'])).join('');
   while (run.on) {
@@ -143,7 +149,7 @@ const lists = run => inEverySite(1, async (site, client) => {
 });
 
 /** Documents with a ttl, of which some are patched, renewed or made to stay. */
-const expiries = run => inEverySite(1, async site => {
+const expiries = run => inEverySite(run, 1, async site => {
   const leases = [], look = async lease => {
     const found = await read(site, lease.table, lease.key);
     if (found.status === 404 && !lease.gone) check('nothing expires early', found.t1 >= lease.earliest, lease, found);
@@ -205,7 +211,7 @@ async function bulk(run) {
 
 /** Opens a feed in each site. Its consumers drop some pages unacknowledged, and repeat old acks. Gives the check of what they have. */
 async function openFeeds(run) {
-  const checks = await inEverySite(1, async site => {
+  const checks = await Promise.all(sites().map(async site => {
     const path = `/v1/feeds/${run.name}`, index = new Map(), segments = pick([1, 2, 3]);
     let on = true;
     const made = await insist(() => ask(site, 'PUT', path, {tablePrefix: run.name}));
@@ -233,7 +239,7 @@ async function openFeeds(run) {
       await Promise.all(consumers);
       await ask(site, 'DELETE', path);
     };
-  });
+  }));
   return states => Promise.all(checks.map(it => it(states)));
 }
 
