@@ -1,7 +1,7 @@
 // Faults and changes of machines, a few at once. Each undoes itself, and no site has two bad disks at a time.
 'use strict';
 const {fs, spawnSync, cluster, of, now, alive, sleep, say, range, must, kill, listens, reboot, starting, command} = require('../lib');
-const {clock, note, chance, between, pick, count, check, sites, useSite, ask, insist, list, eventually} = require('./lib-record');
+const {clock, note, chance, between, pick, tally, count, check, sites, useSite, ask, insist, list, eventually} = require('./lib-record');
 
 const taken = new Set(), removed = new Set();
 const rest = (least, most) => sleep(between(least, most));
@@ -157,7 +157,12 @@ const CHANGES = {
 async function storm(names, isOn) {
   const lane = async acts => {
     const chosen = Object.keys(acts).filter(name => names.includes(name));
-    while (chosen.length && (await rest(2, 10), isOn())) await acts[pick(chosen)]();
+    for (await rest(2, 10); chosen.length && isOn(); await rest(0, 6)) {
+      const moves = tally.moves;
+      await acts[pick(chosen)]();
+      // Faults without a break would keep every move at its first step.
+      for (const end = clock() + 15e3; tally.moves === moves && clock() < end;) await sleep(0.2);
+    }
   };
   await Promise.all([...range(2).map(() => lane(FAULTS)), lane(CHANGES)]);
   for (const p of running('storage', 'server', 'mover')) check('no process ends by itself', alive(p), p.name);
