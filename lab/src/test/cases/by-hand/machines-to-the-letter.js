@@ -55,7 +55,7 @@ const PARTS = {
 
   /** Writes are on two nodes alone. One loses its disk, and the other is given up, and returns after the table has moved on. */
   async 'last-copy'() {
-    const t = await aTable(), keys = range(200).map(String), [holder, emptied, behind] = await members();
+    const t = await aTable(), keys = range(200).map(String), [holder, emptied, behind] = await members(), {rack} = await shown(holder);
     await inACut(async () => {
       await kill(behind);
       await putAll(t, keys);
@@ -69,6 +69,7 @@ const PARTS = {
       await gets('409|503', 'the removal of a last holder', ask(east, 'DELETE', `/v1/nodes/${holder.name}`));
       await gets('409|503', 'the removal of a last holder from afar', ask(west, 'DELETE', `/v1/nodes/${holder.name}`));
     }
+    await verb('cluster', 'add-node', '--site', east, '--ring', ring, '--rack', rack);
     for (const site of [east, west]) say('with acceptLoss:', (await ask(site, 'DELETE', `/v1/nodes/${holder.name}?acceptLoss=true`)).text);
     if (await eventually('a site serves once its loss is accepted', 120, async () => (await t.put('later', {})).status === 200, async () => (await ask(west, 'GET', '/v1/nodes')).text)) await move(t, {shards: 16});
     say('it returns:', (await command(starting(holder))).said);
