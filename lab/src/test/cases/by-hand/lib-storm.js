@@ -1,7 +1,7 @@
 // Faults and changes of machines, a few at once. Each undoes itself, and no site has two bad disks at a time.
 'use strict';
 const {fs, spawnSync, cluster, of, now, alive, sleep, say, range, must, kill, listens, reboot, starting, command} = require('../lib');
-const {clock, note, chance, between, pick, tally, count, check, sites, useSite, ask, insist, list, eventually} = require('./lib-record');
+const {clock, note, chance, between, pick, tally, count, check, sites, useSite, ask, isDefinite, insist, list, eventually} = require('./lib-record');
 
 const taken = new Set(), removed = new Set();
 const rest = (least, most) => sleep(between(least, most));
@@ -80,8 +80,8 @@ async function addNode({site, ring}) {
 const makeRoomFor = node => running('storage').filter(p => p.site === node.site && p.ring === node.ring).length > 3 || addNode(node);
 async function remove(node, seconds) {
   for (const end = clock() + seconds * 1000; ; await sleep(1)) {
-    const answer = await insist(() => ask(node.site, 'DELETE', `/v1/nodes/${node.name}`));
-    if (answer.status !== 409) return check('a removal is taken', [202, 404].includes(answer.status), answer) && removed.add(node.name);
+    const answer = await ask(node.site, 'DELETE', `/v1/nodes/${node.name}`);
+    if (isDefinite(answer) && answer.status !== 409) return check('a removal is taken', [202, 404].includes(answer.status), answer) && removed.add(node.name);
     if (clock() > end) return void say(`${node.name} stays: ${answer.text}`);
   }
 }
@@ -131,6 +131,7 @@ const CHANGES = {
   'give-up': () => onADisk('give-up', async node => {
     await makeRoomFor(node);
     await dieWithACopy(node);
+    // A neighbour that reboots meanwhile waits for it, and then it may have a last copy.
     if (!await remove(node, 60)) return restart(node, () => {});
     if (chance(0.5)) await rebuilt(node.site);
     say('returns', node.name, (await command(starting(node))).said);
