@@ -118,7 +118,7 @@ const CHANGES = {
     await makeRoomFor(node);
     say('drain', node.name);
     const answer = await insist(() => ask(pick(sites()), 'POST', `/v1/nodes/${node.name}/drain`));
-    if (answer.status !== 202) return say(`no drain: ${answer.text}`);
+    if (!check('a drain is taken beside a spare', answer.status === 202 || taken.size, answer) || answer.status !== 202) return;
     if (!await becomes(node, 'drained')) return;
     while (taken.has(node.name)) await sleep(0.2);
     await on('switch-off', [node], async () => {
