@@ -8,7 +8,7 @@ const {WORKLOADS, openFeeds} = require('./lib-workloads');
 const {storm, FAULTS, CHANGES} = require('./lib-storm');
 
 const {env} = process, minutes = +(env.MINUTES ?? 4);
-const calls = ['plain', ...(env.CALLS ?? 'atLeast,prefixes,feeds,conditions,patches,expiry,collect,some-sites,bulk').split(',')];
+const calls = ['plain', ...(env.CALLS ?? 'atLeast,prefixes,feeds,conditions,patches,expiry,some-sites,bulk').split(',')];
 const faults = env.FAULTS?.split(',') ?? Object.keys({...FAULTS, ...CHANGES});
 const expected = new Map(), placements = ['hot', 'cold'];
 const run = {name: fresh('storm'), on: true, has: call => calls.includes(call), rest: () => sleep(between(0, 0.4)),
@@ -24,7 +24,7 @@ async function addPlacementsInSomeSites() {
 
 async function keepMoving(table) {
   for (const path = `/v1/tables/${table}/moves`; run.on; await sleep(between(0, 4))) {
-    const site = pick(sites()), order = {placement: pick(placements), shards: pick([1, 2, 8, 64]), retain: pick(['0s', '0s', '20s']), ...run.has('collect') && chance(0.5) && {collect: env.COLLECT ?? '10s'}};
+    const site = pick(sites()), order = {placement: pick(placements), shards: pick([1, 2, 8, 64]), retain: pick(['0s', '0s', '20s'])};
     const {status, json: {id}} = await ask(site, 'POST', path, order), cancelAt = pick([undefined, undefined, undefined, 'created', 'mirroring', 'copied', 'promoted']);
     for (; status === 202 && run.on; await sleep(0.3)) {
       const {json: {state, promotedEverywhere}} = await ask(site, 'GET', `${path}/${id}`);

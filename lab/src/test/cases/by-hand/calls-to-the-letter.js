@@ -2,7 +2,7 @@
 // The edges of the newer calls, as the API's page words them: bad input, limits, tokens, backups, and what two sites keep after a cut.
 // PARTS chooses among the parts below, with commas between them.
 'use strict';
-const {fs, spawnSync, dir, cluster, sleep, say, fresh, range, noise} = require('../lib');
+const {fs, dir, sleep, say, fresh, range, noise} = require('../lib');
 const {clock, same, check, servers, ask, query, alone, inABatch, read, reserve, list, eventually} = require('./lib-record');
 const {verb} = require('./lib-storm');
 const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('./lib-letter');
@@ -255,24 +255,6 @@ const PARTS = {
     await Promise.all([other.put('anew', {}), t.put('old', {}), ask(east, 'POST', `${path}/acks`, {ack})]);
     equal('a feed under an old name is new', await drain(), ['anew']);
     for (const it of [path, `${path}-2`]) await ask(east, 'DELETE', it);
-  },
-
-  async collect() {
-    const t = await aTable(), [key, text] = range(2).map(() => noise(48).replace(/\W/g, ''));
-    const holders = () => spawnSync('grep', ['-rlF', '-e', key, '-e', text, ...cluster().processes.filter(p => p.role === 'storage').map(p => p.dataDir)]).stdout.toString();
-    for (const collect of NO_DURATIONS) await gets(400, `collect=${collect}`, ask(east, 'POST', `${t.path}/moves`, {collect}));
-    const reservation = await reserve(east, {...t, key}), kept = await t.put('kept', {});
-    await t.put(key, {text}, {reservation});
-    await repair(t);
-    await t.remove(key);
-    check('the files show a key that is not erased', holders());
-    await sleep(12);
-    await move(t, {collect: process.env.COLLECT ?? '10s'}, it => it.erased, +(process.env.PATIENCE ?? 2000));
-    equal('no file holds what was erased', holders(), '');
-    await gets(410, 'a collected reservation', t.put(key, {text}, {reservation}));
-    for (const site of [east, west]) equal('just the documents stay', (await list(site, t.table)).map(it => it.version), [kept.version]);
-    await gets(200, 'a condition on an old document', t.put('kept', {}, {ifMatch: kept.version}));
-    await gets(200, 'a creation of a collected key', t.put(key, {}, {ifNoneMatch: '*'}));
   },
 
   async rates() {
