@@ -656,3 +656,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1820](1820-what-a-request-costs.md) What a request costs: wake-ups, and what was done about the rest.
 - [1821](1821-a-write-in-one-request.md) The Java client proposes a write's version, so the usual write is one request.
 - [1822](1822-a-slow-stream-is-waited-out.md) Streams between sites were begun anew in a loop under overload.
+- [1940](1940-the-newer-calls-checked-from-outside.md) The newer calls, checked from outside: the runs, and six findings.
