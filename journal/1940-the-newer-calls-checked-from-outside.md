@@ -40,7 +40,7 @@ Fifteen of the outside scripts of earlier bugs were played on 1f396deb, and all 
 | 3b5559a6 | three tables of 48 MB | 31,525 | 13 | ok |
 | 3b5559a6 | two nodes that are given up, and return | 64,827 | 11 | **FAIL**: a node did not catch up. No answer was wrong |
 | 3b5559a6 | a new site, and no faults | 18,539 | 21 | ok, and no request failed. Both drains were refused, which was no rule yet |
-| 5c27e7e6 | three tables of 48 MB, conditions and patches | 19,948 | 3 | ok |
+| 5c27e7e6 | three tables of 48 MB, conditions and patches | 20,118 | 3 | ok |
 | 5c27e7e6 | drains in one site, and no faults | 5,417 | 31 | **FAIL**: one drain of three was refused. No request for documents failed |
 
 Faults without a break kept moves at their first step, so a storm now leaves up to 15 s after each. Large tables still moved seldom, and their fills under faults have had little testing from outside.
@@ -59,6 +59,6 @@ Faults without a break kept moves at their first step, so a storm now leaves up 
 ## Where the checks were wrong
 
 - A node that reboots beside a dead one waits for it, by design. The storm waited for that site to take the dead node's removal, and so for ever. It now starts the dead node again if no removal is taken in a minute.
-- A small document gets 413 once its patches have named 3 MiB of fields, removed ones included. The API's page now states that limit, and the case allows it.
+- A small document gets 413 once its patches have named 3 MiB of fields, removed ones included. The manual now tells of that limit, and the case allows it.
 
 Not tried: TLS, a feed that is days behind, reservations older than ten minutes, a rack's loss under load, and a dead machine's replacement after 15 minutes.
