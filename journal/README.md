@@ -654,6 +654,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1921](1921-the-wide-run.md) The wide run: hundreds of nodes, and faults that never stop.
 - [1922](1922-what-grows-with-size.md) What grows with tables, nodes and data.
 - [1820](1820-what-a-request-costs.md) What a request costs: wake-ups, and what was done about the rest.
-- [1821](1821-a-write-in-one-request.md) The Java client proposes a write's version, so the usual write is one request.
+- [1821](1821-a-write-in-one-request.md) A write in one request was built, and taken out: its retries were not as safe.
 - [1822](1822-a-slow-stream-is-waited-out.md) Streams between sites were begun anew in a loop under overload.
 - [1940](1940-the-newer-calls-checked-from-outside.md) The newer calls, checked from outside: the runs, and six findings.

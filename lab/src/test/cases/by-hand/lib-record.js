@@ -1,6 +1,6 @@
 // Sends requests, records each with its answer in logs/history.jsonl, and gathers the promises that the answers break.
 'use strict';
-const {fs, http, crypto, dir, cluster, token, sleep, say, promise} = require('../lib');
+const {fs, http, dir, cluster, token, sleep, say, promise} = require('../lib');
 
 const history = fs.openSync(`${dir}/logs/history.jsonl`, 'a'), agent = new http.Agent({keepAlive: true});
 const clock = () => performance.now();
@@ -63,8 +63,8 @@ const docPath = ({table, key}) => `/v1/tables/${table}/docs/${encodeURIComponent
 
 /** Sends an op, which has the fields of a batch's, as a call of its own. */
 function alone(where, op, seconds) {
-  const {reservation, proposal, ttl, atLeast, wait} = op, tag = version => version === '*' ? version : `"${version}"`;
-  return ask(where, op.op.toUpperCase(), docPath(op) + query({reservation, proposal, ttl, atLeast, wait}), op.doc,
+  const {reservation, ttl, atLeast, wait} = op, tag = version => version === '*' ? version : `"${version}"`;
+  return ask(where, op.op.toUpperCase(), docPath(op) + query({reservation, ttl, atLeast, wait}), op.doc,
     {...op.ifMatch && {'if-match': tag(op.ifMatch)}, ...op.ifNoneMatch && {'if-none-match': tag(op.ifNoneMatch)}}, seconds);
 }
 async function inABatch(where, op, seconds) {
@@ -73,38 +73,14 @@ async function inABatch(where, op, seconds) {
 }
 const send = (...all) => (chance(0.25) ? inABatch : alone)(...all);
 const read = (where, table, key, atLeast) => insist(() => send(where, {op: 'get', table, key, atLeast}));
-const clocks = {};
-function noteClock(site, {headers, t0, t1}) {
-  const [stamp, micros] = headers['decant-clock']?.split('.') ?? [];
-  if (stamp && t1 - t0 < 20) clocks[site] = () => `${stamp}.${+micros + Math.ceil((clock() - t0) * 1000)}`;
-}
-async function reserve(site, {table, key}, proposal) {
-  const answer = await insist(() => ask(site, 'POST', `/v1/tables/${table}/reservations/${encodeURIComponent(key)}${query({proposal})}`));
-  noteClock(site, answer);
-  return answer.json.reservation;
-}
-/** A first try with a proposed version. Gives its `answer`, or the `reservation` for further tries, or neither. A fate that cannot be told is a 410. */
-async function propose(site, op) {
-  const digest = crypto.createHash('sha256').update(op.doc ? JSON.stringify(op.doc) : '').digest('hex'), proposal = `${clocks[site]()}.${crypto.randomBytes(8).toString('hex')}.${digest}`;
-  await sleep(0.02);
-  const answer = await alone(site, {...op, proposal}, chance(0.2) ? between(0.001, 0.03) : undefined);
-  noteClock(site, answer);
-  count(`proposals with ${answer.status}`);
-  if (isDefinite(answer)) return answer.status === 409 ? {} : {answer};
-  sleep(pick([0.1, 0.5, 10])).then(() => alone(site, {...op, proposal}));
-  const reservation = await reserve(site, op, proposal);
-  return reservation ? {reservation} : {answer: {status: 410, wasOvertaken: true}};
-}
+const reserve = async (site, {table, key}) => (await insist(() => ask(site, 'POST', `/v1/tables/${table}/reservations/${encodeURIComponent(key)}`))).json.reservation;
 
 /**
  * Writes as a careful client does, with one reservation until there is an answer. Some tries are given up at once, some race each other,
  * and some arrive long afterwards, as if a proxy had held them up.
  */
 async function settle(site, unreserved) {
-  const t0 = clock(), isPlain = unreserved.op !== 'patch' && !unreserved.ifMatch && !unreserved.ifNoneMatch && !unreserved.ttl;
-  const first = isPlain && clocks[site] && chance(0.4) ? await propose(site, unreserved) : {};
-  if (first.answer) return {...first.answer, t0};
-  const op = {...unreserved, reservation: first.reservation ?? await reserve(site, unreserved)};
+  const t0 = clock(), op = {...unreserved, reservation: await reserve(site, unreserved)};
   const hasty = chance(0.1) && await send(site, op, between(0.001, 0.03));
   const rival = chance(0.15) && send(site, op), answer = await insist(() => send(site, op));
   const compare = other => isDefinite(other) && other.status !== 410 && answer.status !== 410

@@ -42,11 +42,6 @@ const bursts = run => inEverySite(run, 3, async (site, client) => {
     const call = async op => ({op, answer: await (op.op === 'get' ? read(site, table, key) : settle(site, op))});
     const calls = await Promise.all(range(pick([1, 1, 2, 4, 6])).map(i => sleep(between(0, 0.05)).then(() => call(i && chance(0.3) ? {op: 'get'} : anyWrite(run, table, key, state, it.stale)))));
     const last = await call({op: 'get'}), writes = calls.filter(({op, answer}) => op.op !== 'get' && answer.status === 200);
-    if (calls.some(({answer}) => answer.wasOvertaken)) {
-      run.forget(table, key);
-      Object.assign(it, anew());
-      continue;
-    }
     check('the calls on a key are linearizable', hasAnOrder(state, [...calls, last]), state, calls, last);
     for (const {op, answer} of writes) check('a write gets a greater version', answer.version > it.greatest, it.greatest, op, answer);
     Object.assign(it, {state: stateOf(last.answer), stale: state.version, greatest: [it.greatest, ...writes.map(({answer}) => answer.version)].sort().pop()});

@@ -62,7 +62,6 @@ paths:
       x-role: writer
       parameters:
         - $ref: "#/components/parameters/reservation"
-        - $ref: "#/components/parameters/proposal"
         - $ref: "#/components/parameters/ifMatch"
         - {name: If-None-Match, in: header, description: Only if there is no such document., schema: {enum: ["*"]}}
         - {name: ttl, in: query, description: "This site deletes the document after so long: never early, and normally within a minute after. A patch keeps the deadline, and a put replaces or removes it.", schema: {$ref: "#/components/schemas/Duration"}}
@@ -94,7 +93,7 @@ paths:
       operationId: deleteDocument
       summary: Delete a document, whether or not it exists
       x-role: writer
-      parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/proposal"}, {$ref: "#/components/parameters/ifMatch"}]
+      parameters: [{$ref: "#/components/parameters/reservation"}, {$ref: "#/components/parameters/ifMatch"}]
       responses:
         "200": {$ref: "#/components/responses/Written"}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -109,9 +108,8 @@ paths:
       tags: [Documents]
       operationId: reserveVersion
       summary: Reserve a version for one put, patch or delete, so that all its tries are one write
-      description: It changes nothing. The write begins with this call, so ask anew for each write. With the `proposal` of a try that went unanswered, it reserves that try's version, or gives 409 if the try's fate can no longer be told.
+      description: It changes nothing. The write begins with this call, so ask anew for each write.
       x-role: writer
-      parameters: [{$ref: "#/components/parameters/proposal"}]
       responses:
         "200":
           description: To be sent with every try, to any server of this site.
@@ -1237,7 +1235,6 @@ components:
     ifMatch: {name: If-Match, in: header, description: "Only if the document has this one `ETag`, or any for `*`. It holds among the requests of one site, and not between sites.", schema: {type: string}}
     table: {name: table, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.:-]{0,127}$"}}
     tableId: {name: tableId, in: query, description: "Only the table with this id, and no other of its name.", schema: {$ref: "#/components/schemas/TableId"}}
-    proposal: {name: proposal, in: query, description: "`STAMP.MICROS.NONCE.SHA256`, for the first try of a plain write, in place of a reservation. The answers to reservations and to proposals have the header `Decant-Clock: STAMP.MICROS`. Add to that time all that has passed since that request was sent. Use only an answer that came within 40 ms, and for 15 s at most: a proposal that is further ahead could be held up, and then undo later writes. NONCE is 16 random hex digits, and SHA256 is the body's, in hex. `409 proposal-overtaken` or `proposal-mistimed` changes nothing: take a reservation then. `Decant-Replaced` gives the timestamp of the version that the key had, or 0.", schema: {type: string}}
     reservation: {name: reservation, in: query, description: "All tries with the same reservation and document are one write, with one version.", schema: {$ref: "#/components/schemas/Reservation"}}
     id: {name: id, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, description: "A page may be shorter, or empty.", schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -1567,8 +1564,6 @@ components:
         - {const: body-too-slow, title: "408", description: The body did not arrive within a minute.}
         - {const: table-exists, title: "409", description: "It is there, with another shape or before a restore."}
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
-        - {const: proposal-mistimed, title: "409", description: The proposal is not of this site's clock.}
-        - {const: proposal-overtaken, title: "409", description: The key has a greater version than the proposal.}
         - {const: reservation-reused, title: "409", description: Another conditional write or patch has had this reservation.}
         - {const: table-not-upgraded, title: "409", description: "Conditions, patches and a `ttl` wait until the upgrade has copied the table."}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}

@@ -5,7 +5,6 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -130,8 +129,6 @@ public final class DecantClient {
         private int attempts = 8;
         private Duration timeout = Duration.ofSeconds(15);
 
-        private LongSupplier nanos = System::nanoTime;
-
         private Builder() {}
 
         /** The servers to spread calls over, such as {@code https://decant-1.example.com:8420}. */
@@ -153,7 +150,7 @@ public final class DecantClient {
 
         /**
          * How often a call may be sent; 8 by default. All tries of a put or delete are one write with one version,
-         * which at times takes a request more. With 1, each call is exactly one request. With more, the JDK may also send a read again at once if its connection closes.
+         * which takes a request more. With 1, each call is exactly one request. With more, the JDK may also send a read again at once if its connection closes.
          */
         public Builder attempts(int attempts) {
             this.attempts = attempts;
@@ -172,11 +169,6 @@ public final class DecantClient {
             return this;
         }
 
-        Builder clock(LongSupplier nanos) {
-            this.nanos = nanos;
-            return this;
-        }
-
         public DecantClient build() {
             Objects.requireNonNull(token, "a token is required");
             if (servers.isEmpty() || attempts < 1) {
@@ -185,8 +177,7 @@ public final class DecantClient {
             return new DecantClient(new Transport(
                     new HttpSender(http.build(), token, site, timeout, attempts > 1),
                     new ServerRotation(servers),
-                    attempts,
-                    new Proposals(nanos)));
+                    attempts));
         }
     }
 }

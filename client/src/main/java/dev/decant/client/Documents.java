@@ -134,9 +134,7 @@ public final class Documents {
     private Call<String> write(String key, Request request, WriteOptions options) {
         Request reserve = Request.post("tables", table, "reservations", key).query("tableId", tableId);
         Request write = options.applyTo(request.query("tableId", tableId));
-        return options.equals(WriteOptions.NONE) && !request.method().equals("PATCH")
-                ? new Writes(transport.about(table, key)).plain(reserve, write)
-                : new Writes(transport.about(table, key)).single(reserve, write);
+        return new Writes(transport.about(table, key)).single(reserve, write);
     }
 
     private static Document document(String key, HttpResponse<byte[]> response) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +55,7 @@ public final class ServerHints {
             return servers.size() > 1 ? Hint.UNKNOWN : Hint.NONE;
         }
         int end = known.separator.isEmpty() ? -1 : key.indexOf(known.separator);
-        long hash = ByteBuffer.wrap(Proposals.sha256((end < 0 ? key : key.substring(0, end)).getBytes(UTF_8)))
+        long hash = ByteBuffer.wrap(sha256((end < 0 ? key : key.substring(0, end)).getBytes(UTF_8)))
                         .getLong()
                 >>> 2;
         Map.Entry<Long, Range> found = known.byStart.floorEntry(hash);
@@ -92,5 +94,13 @@ public final class ServerHints {
                                 .filter(it -> it.getHost() != null && hosts.contains(it.getHost()))
                                 .toList(),
                         System.nanoTime()));
+    }
+
+    private static byte[] sha256(byte[] bytes) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
     }
 }

@@ -37,20 +37,17 @@ final class Transport {
     private final HttpSender wire;
     private final ServerRotation rotation;
     private final int attempts;
-    private final Proposals proposals;
 
     private final @Nullable Subject subject;
 
     private record Subject(String table, String key) {}
 
-    Transport(HttpSender wire, ServerRotation rotation, int attempts, Proposals proposals) {
-        this(wire, rotation, attempts, proposals, null);
+    Transport(HttpSender wire, ServerRotation rotation, int attempts) {
+        this(wire, rotation, attempts, null);
     }
 
-    private Transport(
-            HttpSender wire, ServerRotation rotation, int attempts, Proposals proposals, @Nullable Subject subject) {
+    private Transport(HttpSender wire, ServerRotation rotation, int attempts, @Nullable Subject subject) {
         this.subject = subject;
-        this.proposals = proposals;
         this.wire = wire;
         this.rotation = rotation;
         this.attempts = attempts;
@@ -74,11 +71,7 @@ final class Transport {
 
     /** For requests about one document, whose first try goes beside its replicas. */
     Transport about(String table, String key) {
-        return new Transport(wire, rotation, attempts, proposals, new Subject(table, key));
-    }
-
-    Proposals proposals() {
-        return proposals;
+        return new Transport(wire, rotation, attempts, new Subject(table, key));
     }
 
     boolean retries() {

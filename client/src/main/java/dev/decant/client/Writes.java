@@ -48,68 +48,6 @@ record Writes(Transport transport) {
                 .map(Written::version);
     }
 
-    /** A plain put or delete, which as a rule needs no reservation: see {@link Proposals}. */
-    Call<String> plain(Request reserve, Request write) {
-        return !transport.retries()
-                ? single(reserve, write)
-                : () -> {
-                    Proposals.Write own = transport.proposals().new Write(reserve.target());
-                    CompletableFuture<String> written = own.propose(write.content())
-                            .map(proposal -> Chain.recover(
-                                    version(
-                                                    own,
-                                                    write.query("proposal", proposal)
-                                                            .with(Effect.UNREPEATABLE))
-                                            .async(),
-                                    failure -> afterProposal(own, reserve, write, proposal, failure)))
-                            .orElseGet(() -> reserved(own, reserve, write).async());
-                    written.whenComplete((version, failure) -> own.ended(version));
-                    // The caller's own callbacks could come before that, and its next write would seem another
-                    // writer's.
-                    return Chain.then(written, version -> {
-                        own.ended(version);
-                        return completedFuture(version);
-                    });
-                };
-    }
-
-    private CompletableFuture<String> afterProposal(
-            Proposals.Write own, Request reserve, Request write, String proposal, Throwable failure) {
-        if (failure.getCause() instanceof DecantException.Refused refusal && own.isDeclinedBy(refusal)) {
-            return reserved(own, reserve, write).async();
-        }
-        if (failure.getCause() instanceof Unanswered silence && silence.mayTakeEffect()) {
-            return Chain.recover(
-                    reserved(own, reserve.query("proposal", proposal), write).async(), again -> {
-                        Throwable cause = requireNonNullElse(again.getCause(), again);
-                        return Chain.then(own.passed(), passed -> {
-                            throw new Unanswered(
-                                    "one try went unanswered, and then: " + cause.getMessage(), true, cause);
-                        });
-                    });
-        }
-        return CompletableFuture.failedFuture(failure);
-    }
-
-    private Call<String> reserved(Proposals.Write own, Request reserve, Request write) {
-        return call(own, reserve.with(Effect.NONE), Reserved.class)
-                .flatMap(it -> version(
-                        own,
-                        write.query("reservation", requireNonNull(it.reservation()))
-                                .with(Effect.RESERVED)));
-    }
-
-    private Call<String> version(Proposals.Write own, Request write) {
-        return call(own, write, Written.class).map(Written::version);
-    }
-
-    private <T> Call<T> call(Proposals.Write own, Request request, Class<T> answer) {
-        return transport.call(request).map(response -> {
-            own.heard(response);
-            return Json.read(response.body(), answer);
-        });
-    }
-
     Call<List<Op.Result>> batch(List<Op> ops) {
         return inStages(ops).map(results -> withoutOvertakenRetries(ops, results));
     }

@@ -15,8 +15,6 @@ public enum Safeguard {
     CLAIM_AHEAD,
     /** A write does not fail before time has passed its version. {@code Documents} */
     FAIL_LATE,
-    /** A version that a client proposes is taken only if its key has no other that is as great. {@code Documents} */
-    PROPOSAL_GOES_ABOVE,
     /** A replica accepts no value under a lesser ballot than it has promised. {@code BallotKeeper} */
     PROMISES_BIND,
     /** A round goes on from the row that was accepted last, which may not be in the table yet. {@code Round} */

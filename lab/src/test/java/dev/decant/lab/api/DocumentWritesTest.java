@@ -23,7 +23,6 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.DocumentWrites;
-import dev.decant.server.api.ProposedWrites;
 import dev.decant.server.api.WriteRequest;
 import dev.decant.server.http.Caller;
 import dev.decant.sim.Deployment;
@@ -78,33 +77,6 @@ class DocumentWritesTest {
         for (String reservation : List.of(world.await(ofOne), world.await(ofTwo))) {
             assertThat(put(two, reservation)).isEqualTo(put(one, reservation));
         }
-    }
-
-    @Test
-    void aProposalsTriesAreOneWriteOnEveryServerUntilAnotherWriteLeavesItsFateOpen() {
-        ProposedWrites first = new ProposedWrites(one);
-        ProposedWrites second = new ProposedWrites(two);
-        long time =
-                world.await(one.documents().reserve(TABLE, KEY, 0)).version().micros();
-        CompletableFuture<String> clock = first.clock(time);
-        world.await(second.clock(time));
-        String proposal =
-                world.await(clock) + "." + "7".repeat(16) + "." + HexFormat.of().formatHex(Key.sha256(DOCUMENT));
-
-        assertThatThrownBy(() -> first.write(TABLE, KEY, null, proposal, () -> true))
-                .hasMessageContaining("digest");
-        String ahead = proposal.replace("." + time, "." + (time + 60_000_000));
-        assertThatThrownBy(() -> world.await(second.reserve(TABLE, KEY, ahead))).hasMessageContaining("clock");
-        Version version = world.await(first.write(TABLE, KEY, DOCUMENT, proposal, () -> true))
-                .version();
-        assertThat(put(one, world.await(second.reserve(TABLE, KEY, proposal)))).isEqualTo(version);
-
-        Version later = put(two, world.await(reserve(two)));
-        assertThatThrownBy(() -> world.await(second.reserve(TABLE, KEY, proposal)))
-                .hasMessageContaining("greater");
-        assertThatThrownBy(() -> world.await(first.write(TABLE, KEY, DOCUMENT, proposal, () -> true)))
-                .hasMessageContaining("greater");
-        assertThat(versionOf(KEY)).isEqualTo(later);
     }
 
     @Test

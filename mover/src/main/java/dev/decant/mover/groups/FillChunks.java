@@ -67,7 +67,9 @@ public final class FillChunks {
         CompletableFuture<Optional<Baseline>> baseline =
                 loads ? baselineOf(pass, from) : CompletableFuture.completedFuture(Optional.empty());
         return replicas.group(to.group())
-                .thenCompose(group -> replicas.usedBy(replicas.site(), group)
+                .thenCompose(group -> replicas.store()
+                        .directory()
+                        .usedBy(to.group(), replicas.site())
                         .thenApply(holders ->
                                 new Receivers(to, holders, group.quorum(), 0, replicas.silentAmong(holders, to))))
                 .thenCombine(

@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
 public final class Documents {
@@ -45,11 +44,6 @@ public final class Documents {
 
     private static final Duration FAILS_NO_SOONER = Duration.ofMillis(100);
 
-    /** Or a proposed version would hide another site's write that came noticeably later. */
-    private static final long PROPOSED_LEAD_MICROS = 5_000;
-
-    private static final long PROPOSED_LAG_MICROS = 1_000_000;
-
     /** A page, and the table that it came from, which is the only one that the scan may go on in. */
     public record Scanned(TableRef table, KeySpan span, KeyPage page) {
         /** What is left for later pages. */
@@ -60,9 +54,6 @@ public final class Documents {
 
     /** The version of a write that has yet to be stored, and the one incarnation of the table that it is good for. */
     public record Reservation(TableRef table, Key key, Version version) {}
-
-    /** A version that a client may use, with the site's time and the key's greatest timestamp as they were just now. */
-    public record Accepted(Reservation reservation, long timeMicros, long replacedMicros) {}
 
     private final Ports ports;
     private final ProtocolLimits limits;
@@ -118,64 +109,12 @@ public final class Documents {
      * @param afterMicros the timestamp of a reservation that this write is to follow, or 0
      */
     public CompletableFuture<Reservation> reserve(TableRef table, Key key, long afterMicros) {
-        return reserve(table, key, afterMicros, time -> {});
-    }
-
-    /** @param onTime is told the site's time, of which the version may be far ahead */
-    public CompletableFuture<Reservation> reserve(TableRef table, Key key, long afterMicros, LongConsumer onTime) {
         return guard.run(
                 table,
                 Safeguard.CHECK_AFTER_VERSION_READ.holds(),
-                view -> nextVersion(view, view.key(key), afterMicros, onTime)
+                view -> nextVersion(view, view.key(key), afterMicros)
                         .thenApply(version ->
                                 new Reservation(TableRef.of(table.name(), view.incarnation()), key, version)));
-    }
-
-    /**
-     * Like {@link #reserve}, for a version that the client has made from the site's time, so that it need not ask before its first
-     * try. Since the version is fixed, no try can undo a later write, so long as the client keeps within 50 ms of that time.
-     *
-     * @param isRepeat whether an earlier try may have stored it. A refusal then leaves that open: a greater version may be of a
-     *     later write, or of an earlier one, behind which this one would be acknowledged and never seen
-     */
-    public CompletableFuture<Accepted> propose(TableRef table, Key key, Version version, boolean isRepeat) {
-        return guard.run(table, Safeguard.CHECK_AFTER_VERSION_READ.holds(), view -> {
-            LiveSet live = serving(view);
-            Reservation reservation = new Reservation(TableRef.of(table.name(), view.incarnation()), key, version);
-            return live.latest(view.key(key)).thenCompose(latest -> {
-                long time = timeBy(latest);
-                Accepted accepted = new Accepted(reservation, time, latest.micros());
-                boolean isAbove = version.micros() > Math.max(latest.micros(), view.versionFloor())
-                        || !Safeguard.PROPOSAL_GOES_ABOVE.holds();
-                if (isAbove
-                        && version.micros() <= time + PROPOSED_LEAD_MICROS
-                        && (isRepeat || version.micros() >= time - PROPOSED_LAG_MICROS)) {
-                    return CompletableFuture.completedFuture(accepted);
-                }
-                if (!isRepeat) {
-                    throw isAbove ? mistimed() : overtaken();
-                }
-                return live.newest(view.key(key))
-                        .thenApply(row -> row.filter(it -> it.version().equals(version))
-                                .map(stored -> accepted)
-                                .orElseThrow(() -> isAbove ? mistimed() : overtaken()));
-            });
-        });
-    }
-
-    public static RequestRefused mistimed() {
-        return new RequestRefused(
-                RequestRefused.Kind.CONFLICT, "proposal-mistimed", "the proposal does not fit this site's clock");
-    }
-
-    private static RequestRefused overtaken() {
-        return new RequestRefused(
-                RequestRefused.Kind.CONFLICT, "proposal-overtaken", "the key has a greater version than the proposal");
-    }
-
-    private long timeBy(LatestVersion latest) {
-        long own = ports.loop().wallMicros();
-        return Safeguard.MEDIAN_CLOCK.holds() ? LatestVersion.time(latest.clocks(), own) : own;
     }
 
     /**
@@ -325,7 +264,7 @@ public final class Documents {
     }
 
     /** Above what is there, so that a slow clock cannot hide this write behind an earlier one. */
-    private CompletableFuture<Version> nextVersion(TableView view, Key key, long afterMicros, LongConsumer onTime) {
+    private CompletableFuture<Version> nextVersion(TableView view, Key key, long afterMicros) {
         LiveSet live = serving(view);
         return live.latest(key).thenCompose(latest -> {
             long present = Safeguard.VERSION_READ.holds() ? latest.micros() : 0;
@@ -337,8 +276,8 @@ public final class Documents {
                         "no-greater-version",
                         "this table was restored with the greatest version; export it, and import it into another");
             }
-            long time = timeBy(latest);
-            onTime.accept(time);
+            long own = ports.loop().wallMicros();
+            long time = Safeguard.MEDIAN_CLOCK.holds() ? LatestVersion.time(latest.clocks(), own) : own;
             Version version = Version.ofWrite(
                     Math.max(below + 1, time), ports.loop().random().nextLong());
             // Time alone will not take later writes above this one, which may fail and land after them.

@@ -32,12 +32,9 @@ public record Key(long hash, String text) implements Comparable<Key> {
     }
 
     public static long digest(byte[] bytes) {
-        return ByteBuffer.wrap(sha256(bytes)).getLong();
-    }
-
-    public static byte[] sha256(byte[] bytes) {
         try {
-            return MessageDigest.getInstance("SHA-256").digest(bytes);
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
+                    .getLong();
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);
         }

@@ -40,14 +40,14 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
                 .waitingWith(AT_LEAST)
                 .in(Lane.DOCUMENT);
         writing(routes.put(PATH, Role.WRITER, hints.addedTo(call -> writeBody(call, Change.Kind.PUT))))
-                .withQuery(InputValidation.TABLE_ID, RESERVATION, ProposedWrites.PROPOSAL, WriteRequest.TTL)
+                .withQuery(InputValidation.TABLE_ID, RESERVATION, WriteRequest.TTL)
                 .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
         writing(routes.patch(PATH, Role.WRITER, hints.addedTo(call -> writeBody(call, Change.Kind.PATCH))))
                 .withBodyUpTo(InputValidation.DOCUMENT_BYTES, InputValidation.DOCUMENT_TOO_LARGE);
         writing(routes.delete(PATH, Role.WRITER, hints.addedTo(this::delete)))
-                .withQuery(InputValidation.TABLE_ID, RESERVATION, ProposedWrites.PROPOSAL);
+                .withQuery(InputValidation.TABLE_ID, RESERVATION);
         routes.post("/v1/tables/{table}/reservations/{key+}", Role.WRITER, this::reserve)
-                .withQuery(InputValidation.TABLE_ID, ProposedWrites.PROPOSAL)
+                .withQuery(InputValidation.TABLE_ID)
                 .withoutBody()
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT);
@@ -127,44 +127,14 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
     }
 
     private CompletableFuture<Reply> reserve(ApiCall call) {
-        TableRef table = InputValidation.table(call);
-        Key key = InputValidation.key(call.path("key"));
-        ProposedWrites proposals = new ProposedWrites(writes);
-        Optional<String> proposal = call.query(ProposedWrites.PROPOSAL);
-        if (proposal.isPresent()) {
-            return proposals.reserve(table, key, proposal.get()).thenApply(DocumentRoutes::reserved);
-        }
-        AtomicLong time = new AtomicLong();
         return documents
-                .reserve(table, key, 0, time::set)
-                .thenCompose(it -> writes.sign(it)
-                        .thenCombine(
-                                proposals.clock(time.get()),
-                                (text, clock) -> reserved(text).with(ProposedWrites.CLOCK_HEADER, clock)));
-    }
-
-    private static Reply reserved(String reservation) {
-        return Reply.json(200, Map.of(RESERVATION, reservation));
+                .reserve(InputValidation.table(call), InputValidation.key(call.path("key")), 0)
+                .thenCompose(writes::sign)
+                .thenApply(text -> Reply.json(200, Map.of(RESERVATION, text)));
     }
 
     private CompletableFuture<Reply> write(ApiCall call, Key key, WriteRequest request) {
         String reservation = call.query(RESERVATION).orElse(null);
-        Optional<String> proposal = call.query(ProposedWrites.PROPOSAL);
-        if (proposal.isPresent()) {
-            if (reservation != null || request.hasTerms()) {
-                throw ProposedWrites.invalid();
-            }
-            return new ProposedWrites(writes)
-                    .write(
-                            InputValidation.table(call),
-                            key,
-                            request.kind() == Change.Kind.DELETE ? null : request.text(),
-                            proposal.get(),
-                            call.caller())
-                    .thenApply(it -> written(it.version().toString())
-                            .with(ProposedWrites.CLOCK_HEADER, it.clock())
-                            .with(ProposedWrites.REPLACED_HEADER, Long.toString(it.replacedMicros())));
-        }
         return writes.write(InputValidation.table(call), key, request, reservation, call.caller(), new AtomicLong())
                 .thenApply(DocumentRoutes::written);
     }

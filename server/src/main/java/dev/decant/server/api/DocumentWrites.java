@@ -41,9 +41,6 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
 
     private static final byte FORMAT = 1;
 
-    /** Of a reservation that stands for a {@linkplain ProposedWrites proposal}. */
-    static final byte PROPOSED = 2;
-
     private static final int FIELD_BYTES = 21;
     private static final int SIGNATURE_BYTES = 15;
     private static final int RANDOM_BITS = 40;
@@ -63,13 +60,13 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
             Version chosen = reservation.version();
             Version dated =
                     new Version(chosen.micros(), (epoch << RANDOM_BITS) | (chosen.tag() >>> (Long.SIZE - RANDOM_BITS)));
-            return sign(new Reservation(reservation.table(), reservation.key(), dated), FORMAT, known.get(0));
+            return sign(new Reservation(reservation.table(), reservation.key(), dated), known.get(0));
         });
     }
 
-    static String sign(Reservation reservation, byte format, byte[] secret) {
+    private static String sign(Reservation reservation, byte[] secret) {
         ByteBuffer text = ByteBuffer.allocate(FIELD_BYTES + SIGNATURE_BYTES)
-                .put(format)
+                .put(FORMAT)
                 .putInt(reservation.table().incarnation().orElseThrow())
                 .putLong(reservation.version().micros())
                 .putLong(reservation.version().tag());
@@ -162,8 +159,7 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
                 .thenApply(known -> {
                     byte[] secret = signer(known, bytes, table, key).orElseThrow(DocumentWrites::notReserved);
                     ByteBuffer fields = ByteBuffer.wrap(bytes);
-                    byte format = fields.get();
-                    if (format != FORMAT && (format != PROPOSED || request.hasTerms())) {
+                    if (fields.get() != FORMAT) {
                         throw notReserved();
                     }
                     int incarnation = fields.getInt();
@@ -173,11 +169,8 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
                     // The tag covers the document, so that a reservation that is used for two gives two versions.
                     long micros = fields.getLong();
                     long own = fields.getLong();
-                    long tag = format == PROPOSED
-                            ? ProposedWrites.version(secret, micros, own, Key.sha256(request.text()))
-                                    .tag()
-                            : ByteBuffer.wrap(hmac(secret, bytes, request.terms(), request.text()))
-                                    .getLong();
+                    long tag = ByteBuffer.wrap(hmac(secret, bytes, request.terms(), request.text()))
+                            .getLong();
                     return new Opened(
                             new Reservation(TableRef.of(table.name(), incarnation), key, Version.ofWrite(micros, tag)),
                             new RequestId(own >>> RANDOM_BITS, micros, own, tag));

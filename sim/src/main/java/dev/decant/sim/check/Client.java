@@ -107,43 +107,6 @@ public final class Client {
                 });
     }
 
-    /**
-     * The same, if the first try has a proposed version, which the second then reserves. With no {@code first}, there is one try.
-     *
-     * @param late if it is negative, the second try is held up instead
-     * @param ageMicros how far the version is behind the time of the last try's server
-     */
-    public CompletableFuture<Version> propose(
-            @Nullable SimulatedProcess<ServerRole> first,
-            long late,
-            SimulatedProcess<ServerRole> last,
-            String table,
-            Key key,
-            String document,
-            long ageMicros) {
-        History history = invariantChecker.history(table);
-        History.Write write = history.put(last.site(), key, document);
-        Version version = Version.ofWrite(
-                last.machine().wallMicros() - ageMicros, last.machine().random().nextLong());
-        TableRef named = TableRef.named(table);
-        byte[] bytes = document.getBytes(UTF_8);
-        if (first != null) {
-            world.timeline()
-                    .after(
-                            Math.max(0, late),
-                            () -> first.ask(role -> role.documents()
-                                    .propose(named, key, version, false)
-                                    .thenCompose(it -> role.documents().put(it.reservation(), bytes, () -> true))));
-        }
-        CompletableFuture<Void> due = new CompletableFuture<>();
-        world.timeline().after(Math.max(0, -late), () -> due.complete(null));
-        return due.thenCompose(now -> last.ask(role -> role.documents().propose(named, key, version, first != null)))
-                .thenCompose(it -> new Request(last, table, write.start(), write)
-                        .send(
-                                role -> role.documents().put(it.reservation(), bytes, () -> true),
-                                (given, incarnation) -> history.acknowledged(write, incarnation, given)));
-    }
-
     public CompletableFuture<Optional<Row>> get(SimulatedProcess<ServerRole> server, String table, Key key) {
         Request get =
                 new Request(server, table, invariantChecker.history(table).start(server.site()), "get " + key.text());

@@ -141,22 +141,6 @@ final class Requests {
     private CompletableFuture<Version> write(
             StoryCommand words, SimulatedProcess<ServerRole> server, @Nullable String document) {
         Key key = keyIn(words);
-        if (words.has("proposed") && document != null) {
-            SimulatedProcess<ServerRole> first = words.has("first-at")
-                    ? StoryWorld.matching(
-                                    words.after("first-at"), stage.deployment().servers())
-                            .get(0)
-                    : null;
-            return stage.client()
-                    .propose(
-                            first,
-                            -words.duration("again-after", Duration.ZERO).toNanos(),
-                            server,
-                            TABLE,
-                            key,
-                            document,
-                            0);
-        }
         if (words.has("first-at")) {
             SimulatedProcess<ServerRole> first = StoryWorld.matching(
                             words.after("first-at"), stage.deployment().servers())

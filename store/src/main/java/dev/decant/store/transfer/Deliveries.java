@@ -1,6 +1,7 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -55,6 +56,9 @@ final class Deliveries {
     }
 
     CompletableFuture<Void> deliver(Receivers to, Function<Holder, CompletableFuture<?>> send) {
+        if (to.holders().size() < to.needed()) {
+            return CompletableFuture.failedFuture(new Unavailable("the target's group to get its replicas"));
+        }
         silent.addAll(to.silent());
         List<Holder> prompt = to.holders().stream()
                 .filter(it -> !overdue.containsKey(it.node().name()))
