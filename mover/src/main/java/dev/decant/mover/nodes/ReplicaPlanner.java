@@ -163,9 +163,14 @@ final class ReplicaPlanner {
             return false;
         }
         boolean othersVote = survey.othersVote(group, seat.number);
+        List<Holder> candidates = group.candidatesIn(survey.site()).stream()
+                .filter(it -> it.seat() == seat.number)
+                .toList();
+        // The word for a successor that never voted says nothing of the writes that its predecessor holds.
+        boolean anyHasVoted = candidates.stream().anyMatch(Holder::admitted);
         return !(othersVote && seat.group.canMove())
-                && group.candidatesIn(survey.site()).stream()
-                        .filter(it -> it.seat() == seat.number)
+                && candidates.stream()
+                        .filter(it -> it.admitted() || !anyHasVoted)
                         .map(it -> survey.stageOf(it.node()))
                         .anyMatch(it -> it == Standing.Stage.GIVEN_UP || (it.isRemoved() && othersVote));
     }
