@@ -44,7 +44,7 @@ Two earlier runs, in turns of 5 s, gave 0.72 and 0.67 of the nodes' CPU. In the 
 
 ## What it costs elsewhere
 
-On one machine, beside a6d72fd, so with the nodes' own gains (0420 to 0422) in it too. [The benchmarks](../docs/benchmarks.md#requests-on-one-machine) have the set-up, and the runs with uniform keys and little memory.
+On one machine, beside a6d72fd, so with the nodes' own gains (0420 to 0422) in it too. [The benchmarks](../docs/benchmarks.md) have the set-up, and the runs with uniform keys and little memory.
 
 | the nodes' µs a get, in four turns of 6 s from a cold start | a6d72fd | now |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Retiring a site
 
 **The problem.** Every step of a move or a creation waits for every site, so one that is lost for good stopped them all for ever. Nobody can tell a lost site
-from one that is cut off, and there is no consensus service. [The design](../docs/design.md#retiring-a-site) has the rules.
+from one that is cut off, and there is no consensus service. [The design](../protocol/README.md#retiring-a-site) has the rules.
 
 **The options.**
 

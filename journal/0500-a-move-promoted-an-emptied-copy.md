@@ -5,7 +5,7 @@ The cases are `destination-emptied-after-its-fill`, `two-bad-destination-disks-l
 
 **Cause.** The baseline said that the target was whole, and every later step asked only the *source's* logs what had changed since. The simulator never emptied a storage.
 
-**Fix.** One routine, the [carry](../docs/design.md#nothing-is-promoted-or-purged-unproven), asks the logs of both storages, and compares each shard for which any replica cannot vouch.
+**Fix.** One routine, the [carry](../protocol/README.md), asks the logs of both storages, and compares each shard for which any replica cannot vouch.
 It is the sweep, it runs again at COPIED and around the promotion, every site runs it as its work of DROPPED, before any purges, and the first to purge runs it once more.
 A site that finds a loss as it is about to promote also pushes what it has carried, since other sites' servers switch on its word.
 

@@ -10,7 +10,7 @@ Nobody had tried one. A rendered deployment of two sites of three nodes ran on l
 | The west came back with the files of step 1 | It served as a cut-off site does: it took the old token and a write, and refused the new token |
 | Both got the newest files, and restarted | At the west's first answer the old token and the first were refused, and the new one taken. The move was promoted, and a repair ended. All 1,884 acknowledged writes were read in both sites, and the west's write in the east |
 
-So nothing was lost or wrong. [The security page](../docs/security.md#changing-the-storage-secret-and-the-certificates) now says what to do.
+So nothing was lost or wrong. [The security page](../docs/deploy.md#changing-the-storage-secret-and-the-certificates) now says what to do.
 
 ## What broke: the log
 

@@ -1,5 +1,5 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --catalog-ring --node-heap 384 --frugal
-// docs/design.md: two sides that retire each other "become two clusters, which cannot harm each other".
+// protocol/README.md: sides that retire each other "become two clusters, which cannot harm each other".
 // When the cut heals, neither may take the other's notice, or every site would say that it is retired, for good.
 'use strict';
 const {of, east, west, sleep, decant, must, say, call, until, table, promise, probe} = require('./lib');

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each verb of docs/cli.md's "A local cluster", judged by what a client sees. */
+/** Each verb of cluster/README.md, judged by what a client sees. */
 class ClusterVerbsIT {
     private static final String EAST_SERVER = "us-east-server-1";
     private static final Duration A_WHILE = Duration.ofMillis(1500);

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
-/** The verbs of docs/cli.md's "A local cluster". */
+/** The verbs of cluster/README.md. */
 @Command(
         name = "cluster",
         description = "Run a whole cluster of real processes on this machine, and break it.",

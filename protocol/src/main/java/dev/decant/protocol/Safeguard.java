@@ -1,7 +1,7 @@
 package dev.decant.protocol;
 
 /**
- * The rules that the promises rest on, by their names in docs/design.md. Each names the class that keeps it.
+ * The rules that the promises rest on, as named in protocol/README.md. Each names the class that keeps it.
  *
  * <p>There is no way to turn one off. To show that each is needed, the simulator loads a copy of this package in which
  * it has rewritten {@link #holds}.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaceAfter how long a storage node has to be down before a mover has its replicas rebuilt elsewhere
  * @param allowPlaintext true to listen beyond loopback without TLS, which spares the certificates and TLS's CPU (not
  *     measured). Off, since tokens and documents would be sent in the clear. Turn it on only on a network that is yours
- *     alone, or behind a proxy that ends TLS there. No journal entry; see docs/security.md
+ *     alone, or behind a proxy that ends TLS there. No journal entry; see docs/deploy.md
  * @param storage during an upgrade, the rings of Cassandra as the earlier release's file had them
  */
 public record Config(

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The configuration file of a storage node. docs/store.md describes each field.
+ * The configuration file of a storage node. store/README.md lists each field.
  *
  * @param rack empty if none is given
  * @param address {@code HOST:PORT} at which it listens for calls, and at which all other processes reach it

@@ -21,7 +21,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** docs/security.md. */
+/** server/README.md. */
 abstract class AccessCases {
     private static final List<String> ROLES = List.of("reader", "writer", "operator");
 

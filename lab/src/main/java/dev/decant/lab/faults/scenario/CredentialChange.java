@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** The storage secret and the certificate authority are replaced under traffic and moves, as docs/security.md says. */
+/** The storage secret and the certificate authority are replaced under traffic and moves, as docs/deploy.md says. */
 public final class CredentialChange {
     private CredentialChange() {}
 
