@@ -22,6 +22,20 @@ The counts by thread showed most of the copy on ordinary threads, and not in the
 
 In the last line 63 s of the copy ran in the idle class, and under 1 s on ordinary threads. The nodes paused 25 times, where they had paused 240 times.
 
+## Beside 1f396deb
+
+In turns, on a host that was busy until the last run. The newer commit also has that day's cheaper requests. The ratio of 1.05 only says that writes were slow in the quiet window before it.
+
+| | 1f396deb | with both fixes |
+| --- | --- | --- |
+| MB/s | 9.6, 7.5 | 13.4, 17.4, 23.3 |
+| µs a row | 612, 873 | 548, 469, 380 |
+| p99 of reads during the move, ms | 46.9, 39.4 | 26.3, 18.2, 9.6 |
+| p99 of writes during the move, ms | 108.5, 107.1 | 63.5, 44.8, 16.8 |
+| p99 ratio of reads | 2.86, 7.5 | 3.74, 3.79, 1.93 |
+| p99 ratio of writes | 3.03, 12.8 | 4.89, 4.87, 1.05 |
+| stolen, s | 1,478, 1,136 | 1,017, 725, 240 |
+
 ## The limits
 
 - **The steps, and not the bytes.** With `--megabytes 10`, the same 48 moves cost 67 s of CPU and took 5.0 s, in which the p99 of reads rose 5.5 times. That alone is 133 µs for each row of 500 MB, and 60 MB/s would allow 8.3 s in all.
