@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** What operators ask of nodes. Each order is checked against a look at the node's site, whose movers then carry it out. */
 public final class NodeChanges {
@@ -188,7 +189,7 @@ public final class NodeChanges {
     }
 
     public CompletableFuture<Change> drain(String name) {
-        return surveyed(name, (survey, node) -> {
+        return surveyed(name, this::examineWithArrivals, (survey, node) -> {
             if (survey.stageOf(node).isRemoved()) {
                 throw wasRemoved(node);
             }
@@ -218,7 +219,7 @@ public final class NodeChanges {
 
     /** @param acceptsLoss the operator's word that no join need wait for the node, though it may have the last copy of a write */
     public CompletableFuture<Change> remove(String name, boolean acceptsLoss) {
-        return surveyed(name, (survey, node) -> {
+        return surveyed(name, site -> surveyor.examine(site, List.of()), (survey, node) -> {
             Standing.Stage stage = survey.stageOf(node);
             List<Group> held = survey.groupsOn(node);
             if (stage.isRemoved() && (!acceptsLoss || held.isEmpty())) {
@@ -264,7 +265,25 @@ public final class NodeChanges {
         return new Change(node, after.standings().of(node), own, (int) Math.max(homeless, held - own.size()));
     }
 
-    private CompletableFuture<Change> surveyed(String name, BiFunction<SiteSurvey, NodeRef, Change> decide) {
+    /** A node that was added before it ran may have answered no mover yet. This concludes what a mover would. */
+    private CompletableFuture<SiteSurvey> examineWithArrivals(String site) {
+        return surveyor.examine(site, List.of()).thenCompose(survey -> {
+            List<NodeRef> arrived =
+                    survey.nodes().stream().filter(survey::hasJustArrived).toList();
+            return arrived.isEmpty()
+                    ? CompletableFuture.completedFuture(survey)
+                    : Async.map(
+                                    arrived,
+                                    it -> store.nodes()
+                                            .set(it, survey.standings().of(it).concluded(Standing.Stage.ARRIVING)))
+                            .thenCompose(written -> surveyor.examine(site, List.of()));
+        });
+    }
+
+    private CompletableFuture<Change> surveyed(
+            String name,
+            Function<String, CompletableFuture<SiteSurvey>> examine,
+            BiFunction<SiteSurvey, NodeRef, Change> decide) {
         return store.sites()
                 .thenCompose(sites -> store.directory()
                         .nodes()
@@ -273,7 +292,7 @@ public final class NodeChanges {
                                 .findFirst()
                                 .orElseThrow(() -> new RequestRefused(
                                         RequestRefused.Kind.NOT_FOUND, "node-not-found", "there is no node " + name))))
-                .thenCompose(node -> surveyor.examine(node.site(), List.of()).thenApply(survey -> {
+                .thenCompose(node -> examine.apply(node.site()).thenApply(survey -> {
                     // Beyond a cut, or a lag, every node looks down.
                     if (!node.site().equals(store.access().site())
                             && !survey.groupsOn(node).isEmpty()

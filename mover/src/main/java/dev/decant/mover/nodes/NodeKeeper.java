@@ -145,8 +145,7 @@ public final class NodeKeeper {
         Standing.Stage stage = survey.stageOf(node);
         Optional<NodeCalls.Report> report = survey.reportOf(node);
         return switch (stage) {
-            case EXPECTED ->
-                report.filter(it -> it.node().site().equals(node.site())).isPresent() ? Standing.Stage.ARRIVING : stage;
+            case EXPECTED -> survey.hasJustArrived(node) ? Standing.Stage.ARRIVING : stage;
             case ARRIVING ->
                 report.filter(NodeCalls.Report::isReady).isPresent()
                                 && next.stream().noneMatch(it -> it.to().equals(node))

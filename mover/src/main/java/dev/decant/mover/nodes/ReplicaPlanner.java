@@ -150,7 +150,9 @@ final class ReplicaPlanner {
     List<Succession> departures(String ring) {
         for (Seat seat : seats) {
             if (seat.node().isLeaving() && seat.group.ring().equals(ring)) {
-                placeFor(seat, seat.node().stage.isRemoved()).ifPresent(to -> propose(seat, to, false));
+                // A node that is handing another seat over will be free by this one's turn.
+                placeFor(seat, seat.node().stage.isRemoved(), it -> !seat.group.nodes.contains(it))
+                        .ifPresent(to -> propose(seat, to, false));
             }
         }
         return proposed;
@@ -229,12 +231,16 @@ final class ReplicaPlanner {
      * @param isUrgent the replica is missing, and a second one in some rack is better than none
      */
     private Optional<PlannedNode> placeFor(Seat seat, boolean isUrgent) {
+        return placeFor(seat, isUrgent, it -> seat.group.isOpenTo(seat.number, it));
+    }
+
+    private Optional<PlannedNode> placeFor(Seat seat, boolean isUrgent, Predicate<PlannedNode> isFree) {
         PlannedGroup group = seat.group;
         List<PlannedNode> open = nodes.values().stream()
                 .filter(it -> it.takes
                         && it.ref.ring().equals(group.ring())
                         && it.hasRoom(group.bytes, isUrgent)
-                        && group.isOpenTo(seat.number, it))
+                        && isFree.test(it))
                 .toList();
         int fewestMates = hasEnoughRacks(seat) && !isUrgent
                 ? 0

@@ -38,6 +38,14 @@ public record SiteSurvey(
         return reportOf(node).map(NodeCalls.Report::hasFailedDisk).orElse(true);
     }
 
+    /** It answers, and is still listed as not heard from. */
+    boolean hasJustArrived(NodeRef node) {
+        return stageOf(node) == Standing.Stage.EXPECTED
+                && reportOf(node)
+                        .filter(it -> it.node().site().equals(node.site()))
+                        .isPresent();
+    }
+
     public boolean votes(Holder holder) {
         return !stageOf(holder.node()).isRemoved()
                 && reportOf(holder.node()).filter(it -> it.votesIn(holder.id())).isPresent();

@@ -3,13 +3,17 @@ package dev.decant.mover.nodes;
 import static dev.decant.mover.nodes.PaperSite.TB;
 import static dev.decant.store.format.Standing.Stage.ARRIVING;
 import static dev.decant.store.format.Standing.Stage.DRAINING;
+import static dev.decant.store.format.Standing.Stage.GIVEN_UP;
 import static dev.decant.store.format.Standing.Stage.SETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +92,25 @@ class ReplicaPlannerTest {
         assertThat(site.settle())
                 .extracting(Succession::to)
                 .containsExactly(site.nodes().get(2));
+    }
+
+    @Test
+    void theWordForASuccessorThatNeverVotedIsNoneForItsPredecessor() {
+        PaperSite site = ring(5, 1, 1);
+        List<NodeRef> nodes = site.nodes();
+        Holder holding = site.survey().groups().get(0).admitted("east", 0);
+        Holder lost = holding.successorOn(nodes.get(3), 0);
+        Holder next = lost.successorOn(nodes.get(4), 0);
+        Supplier<List<Succession>> round =
+                () -> new ReplicaPlanner(site.survey().withHolders(List.of(lost, next)), Set.of()).next();
+        site.set(holding.node(), DRAINING);
+        site.set(lost.node(), GIVEN_UP);
+        List.of(lost.node(), holding.node(), nodes.get(1)).forEach(site::silence);
+
+        assertThat(round.get()).isEmpty();
+
+        site.set(holding.node(), GIVEN_UP);
+        assertThat(round.get()).containsExactly(new Succession(next, next.node(), 0, true));
     }
 
     @Test

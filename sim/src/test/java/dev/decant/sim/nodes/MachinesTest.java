@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.nodes.DeadMachines;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.support.Async;
@@ -93,6 +94,71 @@ class MachinesTest {
                                 failure == null ? "ok" : ((RequestRefused) Async.cause(failure)).code())));
 
         assertThat(answers).containsExactlyInAnyOrder("ok", "nowhere-to-go");
+        store.end();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east-hot1", "east-hot2", "east-hot3"})
+    void aDrainIsTakenWhileTheOnlySpareTakesItsShare(String name) {
+        store.ask(role -> role.background().hold(ofSeconds(20)));
+        world.runFor(ofSeconds(2));
+        addNode();
+        world.runFor(ofSeconds(5));
+        assertThat(events).contains(Event.SUCCESSOR_NAMED).doesNotContain(Event.REPLICA_CLONED);
+
+        expectDrain(name);
+    }
+
+    @Test
+    void aDrainIsTakenAsSoonAsASpareAnswersThatWasAddedBeforeItRan() {
+        SimulatedNode spare = world.nodes().addNode("east", "hot");
+        spare.kill();
+        store.ask(role -> role.nodes().add(spare.self()).thenCompose(role.nodes()::order));
+        assertThatThrownBy(() -> store.ask(role -> role.nodes().drain("east-hot1")))
+                .hasMessageContaining("nowhere to go");
+
+        store.deployment()
+                .movers()
+                .forEach(it -> it.machine().pause(ofSeconds(8).toNanos()));
+        spare.restart();
+        world.runFor(ofSeconds(3));
+
+        expectDrain("east-hot1");
+    }
+
+    private void expectDrain(String name) {
+        store.ask(role -> role.nodes().drain(name).thenCompose(role.nodes()::order));
+        store.end();
+        assertThat(store.node(name).node().replicas()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aDeadNodeOfTheCatalogIsGivenUpWhicheverSeatTheSpareIsNamedFor(int seat) {
+        StoreOperator operator = world.nodes().operator();
+        SimulatedNode spare = world.nodes().addNode("east", "catalog");
+        SimulatedNode succeeded = store.node("east-catalog" + (seat + 1));
+        world.runFor(ofSeconds(2));
+        spare.kill();
+        store.node("east-catalog1").die();
+        world.nodes().trios().all().stream()
+                .flatMap(it -> it.members().stream())
+                .filter(it -> it.node().equals(succeeded))
+                .toList()
+                .forEach(it -> operator.nameSuccessor(it, spare));
+        world.runFor(ofSeconds(5));
+        store.node("east-catalog2").cutPower();
+        store.node("east-catalog2").recover();
+        spare.restart();
+        world.runFor(ofSeconds(20));
+        DeadMachines machines = new DeadMachines(world.nodes().clientIn(0));
+        DeadMachines.Finding found = world.await(machines.find());
+        assertThat(found.isOfCatalog()).isTrue();
+
+        assertThat(world.await(machines.replaceInCatalog(found))).contains(spare.self());
+        world.runFor(ofMinutes(1));
+
+        assertThat(store.get("east", "t", "k0")).contains("1");
         store.end();
     }
 
