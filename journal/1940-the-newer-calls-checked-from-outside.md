@@ -53,8 +53,8 @@ Faults without a break kept moves at their first step, so a storm now leaves up 
 | A new node was named for a live seat just before a neighbour died. Its join waited for the dead node, whose seat had no other candidate | 1ce11f29 | A spare takes the dead seat first (8686e938) |
 | Two drains at once both got 202 for one spare, and neither ended | 1ce11f29 | One gets 409. The case passes |
 | A batch's rollback skipped a table whose later move had been cancelled | 1879f708 | The case passes |
-| `node give-up` refused, as the spare was already named for the dead node's seat in the catalog. A removal with `acceptLoss` from another site worked | 3b5559a6 | Not played again |
-| A drain gets `409 nowhere-to-go` in the first seconds after a node is added, though three nodes would remain. It was taken 5 s later | 3b5559a6 | Still so on 5c27e7e6 |
+| `node give-up` refused, as the spare was already named for the dead node's seat in the catalog. A removal with `acceptLoss` from another site worked | 3b5559a6 | [Mended](1841-early-drains-and-five-changed-tests.md), and played again only in the simulator |
+| A drain gets `409 nowhere-to-go` in the first seconds after a node is added, though three nodes would remain. It was taken 5 s later | 3b5559a6 | Still so on 5c27e7e6, and [mended since](1841-early-drains-and-five-changed-tests.md) |
 
 ## Where the checks were wrong
 
