@@ -112,6 +112,24 @@ tests:
         eval_time: 1450m
         exp_samples: [{labels: '{alertname="DecantMoveWaits", step="operator"}', value: 1}]
 
+  - name: all 503s of one site are not-yet, and half of another's
+    interval: 1m
+    input_series:
+      - {series: 'decant_http_requests_seconds_count{site="a", status="503"}', values: 0+100x20}
+      - {series: 'decant_batch_ops_total{site="a", status="503"}', values: 0+200x20}
+      - {series: 'decant_not_yet_total{site="a", kind="request"}', values: 0+100x20}
+      - {series: 'decant_not_yet_total{site="a", kind="op"}', values: 0+200x20}
+      - {series: 'decant_http_requests_seconds_count{site="b", status="503"}', values: 0+100x20}
+      - {series: 'decant_batch_ops_total{site="b", status="503"}', values: 0+200x20}
+      - {series: 'decant_not_yet_total{site="b", kind="request"}', values: 0+50x20}
+      - {series: 'decant_not_yet_total{site="b", kind="op"}', values: 0+100x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="DecantRequestsFail", site="b"}', value: 1}
+          - {labels: '{alertname="DecantBatchOpsFail", site="b"}', value: 1}
+
   - name: one site is overloaded, and another only holds a token to its rate
     interval: 1m
     input_series:

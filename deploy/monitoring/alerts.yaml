@@ -2,9 +2,11 @@
 groups:
   - name: decant
     rules:
+      # A 503 not-yet is no failure.
       - alert: DecantRequestsFail
         expr: |
-          sum by (site) (rate(decant_http_requests_seconds_count{status=~"5..", route!="/readyz"}[5m]))
+          (sum by (site) (rate(decant_http_requests_seconds_count{status=~"5..", route!="/readyz"}[5m]))
+            - (sum by (site) (rate(decant_not_yet_total{kind="request"}[5m])) or 0 * sum by (site) (decant_http_requests_seconds_count)))
             / sum by (site) (rate(decant_http_requests_seconds_count[5m])) > 0.001
         for: 5m
         labels: {severity: page}
@@ -14,7 +16,8 @@ groups:
       # A batch gets a 200 even if each of its ops fails.
       - alert: DecantBatchOpsFail
         expr: |
-          sum by (site) (rate(decant_batch_ops_total{status=~"5.."}[5m]))
+          (sum by (site) (rate(decant_batch_ops_total{status=~"5.."}[5m]))
+            - (sum by (site) (rate(decant_not_yet_total{kind="op"}[5m])) or 0 * sum by (site) (decant_batch_ops_total)))
             / sum by (site) (rate(decant_batch_ops_total[5m])) > 0.001
         for: 5m
         labels: {severity: page}

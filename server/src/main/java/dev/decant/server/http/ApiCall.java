@@ -140,7 +140,7 @@ public final class ApiCall {
 
     /** For a failure that is only part of the answer. It is logged as that of a whole request would be. */
     public Problem problemOf(Throwable failure) {
-        return exchange.problemOf(failure);
+        return exchange.problemOf(failure, true);
     }
 
     /** A batch gets a 200 whatever becomes of its ops, so the metrics are told of each. Name its table if it succeeded. */

@@ -242,13 +242,17 @@ final class HttpExchange {
     }
 
     Reply replyTo(Throwable failure) {
-        return problemOf(failure).reply();
+        return problemOf(failure, false).reply();
     }
 
     /** The log gets the route's pattern, never the path or a header, so tokens stay out of it. */
-    Problem problemOf(Throwable failure) {
+    Problem problemOf(Throwable failure, boolean isOfOp) {
         Problem problem = Problem.of(failure);
-        if (problem.status() < 500 || Async.cause(failure) instanceof NotYet) {
+        if (Async.cause(failure) instanceof NotYet) {
+            listener.countNotYet(isOfOp);
+            return problem;
+        }
+        if (problem.status() < 500) {
             return problem;
         }
         if (grant != null || listener.mayLogAStranger()) {

@@ -275,6 +275,10 @@ public final class HttpListener {
         traffic.countOp(status);
     }
 
+    void countNotYet(boolean isOp) {
+        traffic.countNotYet(isOp);
+    }
+
     void countOverRate() {
         traffic.countOverRate();
     }

@@ -28,6 +28,8 @@ public final class RequestMetrics {
     private final Map<Series, Timer> timers = new HashMap<>();
     private final Map<Integer, Counter> opsByStatus = new HashMap<>();
     private final Counter overRate;
+    private final Counter requestsNotYet;
+    private final Counter opsNotYet;
     private final Histogram readMicros = new Histogram(2);
     private final Histogram writeMicros = new Histogram(2);
 
@@ -36,6 +38,8 @@ public final class RequestMetrics {
         this.overRate = Counter.builder("decant.rate.limited")
                 .description("The requests that got a 429 because their token was over its rate")
                 .register(meters);
+        this.requestsNotYet = registerNotYet(meters, "request");
+        this.opsNotYet = registerNotYet(meters, "op");
         // Prometheus sees no increase in a series' first sample, so those that alerts watch begin at zero.
         IntStream.of(200, 429, 500, 503).forEach(status -> opsByStatus.put(status, registerOps(status)));
     }
@@ -57,6 +61,17 @@ public final class RequestMetrics {
 
     public void countOp(int status) {
         opsByStatus.computeIfAbsent(status, this::registerOps).increment();
+    }
+
+    public void countNotYet(boolean isOp) {
+        (isOp ? opsNotYet : requestsNotYet).increment();
+    }
+
+    private static Counter registerNotYet(MeterRegistry meters, String kind) {
+        return Counter.builder("decant.not.yet")
+                .description("The requests, and ops in batches, that got a 503 because their atLeast had not arrived")
+                .tag("kind", kind)
+                .register(meters);
     }
 
     private Counter registerOps(int status) {
