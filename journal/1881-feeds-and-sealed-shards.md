@@ -27,6 +27,11 @@ A token that sees only some of a feed's tables has positions of its own, or its 
 
 A group's log is read in order, so one table that cannot be read holds up the other tables of its group, in the feeds that cover it.
 
+## Groups that go away
+
+A review found two faults, and the stories `a-feed-is-behind-a-retired-site` and `a-feed-outlasts-a-ring` showed them. A feed skipped the groups whose sites were all retired, and said that it had caught up. And it asked a removed placement's groups for ever.
+Now a removal records its groups' last vectors, which hold until the placement is added again. A feed skips a group if it covers that vector, or is younger than the removal or the retirement. Any other group without a site expires the feed, even one that happened to have missed nothing. Telling those apart would take a record at every move.
+
 ## Figures
 
 As in [1880](1880-ordered-keys-and-a-race-of-separators.md), on five busy cores, with one consumer that takes 1,000 changes of 1 KB and then acknowledges them. The first of each four is cold.

@@ -175,9 +175,18 @@ public final class PlacementRegistry {
     /** Only after {@link #settle}, so that the stamp is above that of every change that was acknowledged anywhere. */
     private CompletableFuture<Void> write(List<Placement> changed) {
         List<MetadataRow> rows = changed.stream()
-                .map(it -> new MetadataRow(it.name(), stampOf(it.name()) + 1, it.toBytes()))
+                .map(it -> new MetadataRow(
+                        it.name(),
+                        stampOf(it.name()) + (it.closed() && closingOf(it.name()) > 0 ? 0 : 1),
+                        it.toBytes()))
                 .toList();
         return ports.metadata().write(PARTITION, rows).thenCompose(written -> settle());
+    }
+
+    /** Tells one closing of a placement from those before it was added again. A repeat keeps it. It is 0 unless it has been closed. */
+    public long closingOf(String name) {
+        MetadataRow row = stored.get(name);
+        return row != null && Placement.of(name, row.value()).closed() ? row.stamp() : 0;
     }
 
     private long stampOf(String name) {

@@ -150,7 +150,7 @@ final class FeedRead {
         return goalOf(cursor)
                 .thenCompose(seat -> parts.logs.entries(
                         from.group(), seat, new LogCalls.AskEntries(from.vector(), query.scope(), limit)))
-                .thenCompose(page -> page.body().isTooLate() ? failedFuture(expired()) : take(cursor, page))
+                .thenCompose(page -> page.body().isTooLate() ? failedFuture(expired(feed)) : take(cursor, page))
                 .exceptionallyCompose(failure -> {
                     cursor.failure = Async.cause(failure);
                     return cursor.failure instanceof RequestRefused ? failedFuture(failure) : Async.done();
@@ -193,7 +193,7 @@ final class FeedRead {
                 });
     }
 
-    private RequestRefused expired() {
+    static RequestRefused expired(Feed feed) {
         return new RequestRefused(
                 RequestRefused.Kind.GONE,
                 "feed-expired",

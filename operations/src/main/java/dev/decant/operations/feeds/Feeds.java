@@ -14,17 +14,17 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.quorum.GroupLogs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What clients do with this site's feeds. Any of its servers takes any call, and keeps nothing between calls that matters. */
 public final class Feeds {
@@ -36,11 +36,14 @@ public final class Feeds {
     private final FeedStore store;
     private final GroupLogs logs;
     private final ChangeReader changes;
+    private final LogEnds logEnds;
 
     /** Bounds the memory of calls that read, however many wait. */
     private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 8);
 
-    public Feeds(Ports ports, Limits limits, StoreClient client, Catalog catalog, Documents documents) {
+    public Feeds(
+            Ports ports, Limits limits, StoreClient client, Catalog catalog, Documents documents, LogEnds logEnds) {
+        this.logEnds = logEnds;
         this.loop = ports.loop();
         this.client = client;
         this.store = new FeedStore(ports.metadata(), limits.partitionPageLines());
@@ -93,27 +96,51 @@ public final class Feeds {
 
     private CompletableFuture<List<FeedPosition>> presentPositions() {
         List<FeedPosition> positions = new ArrayList<>();
-        return client.directory()
-                .groupIds()
-                .thenCompose(this::existing)
-                .thenCompose(groups -> Async.forEach(
-                        groups,
-                        GROUPS_AT_ONCE,
-                        group -> logs.present(group, FeedPosition.first(group).seat())
-                                .thenAccept(marks -> positions.add(new FeedPosition(
-                                        group,
-                                        marks.body().vector(),
-                                        marks.from().seat())))))
+        return logEnds.read()
+                .thenCompose(ends -> client.directory()
+                        .groupIds()
+                        .thenCompose(groups -> Async.forEach(
+                                groups,
+                                GROUPS_AT_ONCE,
+                                group -> present(group, ends.get(group)).thenAccept(positions::add))))
                 .thenApply(asked -> positions);
     }
 
-    private CompletableFuture<List<Long>> existing(List<Long> groups) {
-        Set<Long> found = new TreeSet<>();
+    private CompletableFuture<FeedPosition> present(long group, LogEnds.@Nullable End end) {
+        int seat = FeedPosition.first(group).seat();
+        FeedPosition start = new FeedPosition(
+                group, end == null ? LogVector.EMPTY : end.last().raise(end.closing()), seat);
+        return logs.exists(group).thenCompose(exists -> {
+            if (!exists) {
+                return completedFuture(start.raise(LogEnds.AFTER_RETIREMENT, seat));
+            }
+            return end != null
+                    ? completedFuture(start)
+                    : logs.present(group, seat)
+                            .thenApply(marks -> start.raise(
+                                    marks.body().vector(), marks.from().seat()));
+        });
+    }
+
+    /** Leaves out the groups that owe the feed nothing. If any other has gone with its sites, nobody knows what the feed has missed. */
+    private CompletableFuture<List<FeedPosition>> unfinished(
+            Feed feed, List<FeedPosition> positions, Map<Long, LogEnds.End> ends) {
+        List<FeedPosition> left = positions.stream()
+                .filter(it -> !it.vector().covers(LogEnds.AFTER_RETIREMENT))
+                .filter(it -> {
+                    LogEnds.End end = ends.get(it.group());
+                    return end == null || !end.isReachedBy(it.vector());
+                })
+                .toList();
         return Async.forEach(
-                        groups,
+                        left,
                         GROUPS_AT_ONCE,
-                        group -> logs.exists(group).thenApply(exists -> exists && found.add(group)))
-                .thenApply(asked -> List.copyOf(found));
+                        it -> logs.exists(it.group()).thenAccept(exists -> {
+                            if (!exists) {
+                                throw FeedRead.expired(feed);
+                            }
+                        }))
+                .thenApply(asked -> left);
     }
 
     public CompletableFuture<Feed> find(String name) {
@@ -141,10 +168,11 @@ public final class Feeds {
 
     /** @param isWanted whether it is still worth waiting */
     public CompletableFuture<FeedPage> read(Feed feed, FeedQuery query, BooleanSupplier isWanted) {
+        CompletableFuture<Map<Long, LogEnds.End>> ends = logEnds.read();
         return client.directory()
                 .groupIds()
-                .thenCompose(all -> existing(query.shareOf(all)))
-                .thenCompose(groups -> store.positions(feed.id(), query.scope(), groups))
+                .thenCompose(all -> store.positions(feed.id(), query.scope(), query.shareOf(all)))
+                .thenCompose(positions -> ends.thenCompose(known -> unfinished(feed, positions, known)))
                 .thenCompose(positions -> new FeedRead(
                                 new FeedRead.Parts(loop, logs, changes, store, turns), feed, query, positions)
                         .run(isWanted));

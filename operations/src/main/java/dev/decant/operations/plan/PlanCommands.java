@@ -3,6 +3,7 @@ package dev.decant.operations.plan;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.pacing.BackgroundControl;
+import dev.decant.operations.feeds.LogEnds;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
@@ -10,14 +11,20 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What operators ask that takes a survey to answer. */
 public record PlanCommands(
-        ProtocolLoop loop, TableSurveyor surveyor, PlacementRegistry placements, BackgroundControl background) {
+        ProtocolLoop loop,
+        TableSurveyor surveyor,
+        PlacementRegistry placements,
+        BackgroundControl background,
+        LogEnds logEnds) {
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
 
@@ -59,12 +66,15 @@ public record PlanCommands(
         if (meant.isEmpty()) {
             throw new RequestRefused(RequestRefused.Kind.NOT_FOUND, "placement-not-found", placements.choices());
         }
+        Map<String, Long> closings = new HashMap<>();
         return surveyor.exact()
                 .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, "")))
                 .thenCompose(empty -> placements.close(name))
+                .thenRun(() -> meant.forEach(it -> closings.put(it.name(), placements.closingOf(it.name()))))
                 .thenCompose(closed -> surveyor.ofEverySite())
                 .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, " is closed now, but")))
-                .thenApply(stillEmpty -> meant.get(0).close());
+                .thenCompose(stillEmpty -> logEnds.record(closings))
+                .thenApply(recorded -> meant.get(0).close());
     }
 
     private static void requireEmpty(String name, TableSurvey survey, String state) {

@@ -16,6 +16,7 @@ import dev.decant.mover.nodes.NodeChanges;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.operations.batch.BatchCommands;
 import dev.decant.operations.feeds.Feeds;
+import dev.decant.operations.feeds.LogEnds;
 import dev.decant.operations.plan.PlanCommands;
 import dev.decant.operations.plan.TableSurveyor;
 import dev.decant.operations.plan.TableUsage;
@@ -82,7 +83,8 @@ public final class ServerRole {
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
         lease = new ServerLease(ports, settings, run, cache);
         documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
-        feeds = new Feeds(ports, limits, client, catalogAccess.catalog(), documents);
+        LogEnds logEnds = new LogEnds(ports.metadata(), client, settings.placements());
+        feeds = new Feeds(ports, limits, client, catalogAccess.catalog(), documents, logEnds);
         rounds = new Rounds(ports, limits, client.ballots(), documents.views());
         counts = new SiteCounts(ports, limits, client.ballots());
         TableCommandQueue commandQueue =
@@ -105,7 +107,8 @@ public final class ServerRole {
                 ports.loop(),
                 new TableSurveyor(ports, settings, sizer, usage),
                 placements,
-                new BackgroundControl(ports, settings.limits(), settings.site()));
+                new BackgroundControl(ports, settings.limits(), settings.site()),
+                logEnds);
         batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer, moves);
     }
 

@@ -76,6 +76,11 @@ public final class FeedConsumer {
         });
     }
 
+    public CompletableFuture<Void> delete() {
+        createdAt.clear();
+        return anyServer().ask(role -> role.feeds().delete(NAME, any -> {}));
+    }
+
     public CompletableFuture<FeedPage> read(int segment, int segments, int limit, Duration wait) {
         SimulatedProcess<ServerRole> server = anyServer();
         Map<String, History.Start> began = now();
@@ -157,7 +162,9 @@ public final class FeedConsumer {
         StoreLimits limits = world.nodes().shape().limits();
         boolean areLogsLong = limits.logBytes() > StoreLimits.STANDARD.pageBytes()
                 && limits.logLasts().equals(StoreLimits.STANDARD.logLasts());
-        if (refusal.kind() == RequestRefused.Kind.GONE && areLogsLong) {
+        if (refusal.kind() == RequestRefused.Kind.GONE
+                && areLogsLong
+                && !world.nodes().guests().hasLostAGroup(site)) {
             throw new Violation("feed", "a feed has expired, though logs last for days");
         }
         createdAt.clear();

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Whose replicas each site uses, of the groups that are in some sites only. A fence counts from when any disk has it. */
 public final class Guests {
@@ -65,13 +66,26 @@ public final class Guests {
         return isGuest(group, site) && usedBy(group, site).site() == site;
     }
 
+    /** Whether any group has been made all of whose sites this one has retired. */
+    public boolean hasLostAGroup(int site) {
+        String guest = store.sites().get(site);
+        return Stream.concat(
+                        only.values().stream(),
+                        store.visible(site, MetadataPartition.everywhere("groups")).stream()
+                                .flatMap(line -> sitesOf(site, line.key())))
+                .anyMatch(sites -> sites.stream().allMatch(it -> isFenced(it, guest)));
+    }
+
     /** A replica of the trio votes, so its site's catalog has had the group. */
     void note(Trio trio) {
-        store.visible(trio.site(), MetadataPartition.inGroup("holders", Group.nameOf(trio.group()))).stream()
+        sitesOf(trio.site(), Group.nameOf(trio.group())).forEach(sites -> only.put(trio.group(), sites));
+    }
+
+    private Stream<List<String>> sitesOf(int asked, String group) {
+        return store.visible(asked, MetadataPartition.inGroup("holders", group)).stream()
                 .filter(line -> line.key().equals("-"))
                 .map(line -> Tagged.decode(Group.class, line.value()).only())
-                .filter(sites -> !sites.isEmpty())
-                .forEach(sites -> only.put(trio.group(), sites));
+                .filter(sites -> !sites.isEmpty());
     }
 
     void note(Charter.Fence fence) {

@@ -44,6 +44,7 @@ final class Requests {
             "doc",
             "list",
             "feed",
+            "drop-feed",
             "changes",
             "create",
             "drop",
@@ -64,6 +65,7 @@ final class Requests {
             "retire",
             "drain",
             "remove",
+            "remove-placement",
             "sites");
 
     private static final String BY = "operator";
@@ -110,6 +112,7 @@ final class Requests {
                                 .map(row -> row.key().text())
                                 .collect(Collectors.joining(" ")));
             case "feed" -> ok(feed.create());
+            case "drop-feed" -> ok(feed.delete());
             case "changes" -> feed.drain().thenApply(rows -> rows.isEmpty() ? "none" : listing(List.copyOf(rows)));
             case "export" ->
                 (words.has("primary-only")
@@ -179,6 +182,7 @@ final class Requests {
             case "drain" -> ok(role.nodes().drain(words.word(1)).thenCompose(role.nodes()::order));
             case "remove" ->
                 ok(role.nodes().remove(words.word(1), words.has("accept-loss")).thenCompose(role.nodes()::order));
+            case "remove-placement" -> ok(role.plans().remove(words.word(1)));
             case "add-site" ->
                 ok(role.siteCommands().add(words.word(1), stage.world().nodes().refsIn(words.word(1)), false));
             case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
