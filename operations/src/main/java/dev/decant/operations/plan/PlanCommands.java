@@ -3,7 +3,6 @@ package dev.decant.operations.plan;
 import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.pacing.BackgroundControl;
-import dev.decant.operations.feeds.LogEnds;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
@@ -18,13 +17,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** What operators ask that takes a survey to answer. */
+/**
+ * What operators ask that takes a survey to answer.
+ *
+ * @param onRemoved gets the {@linkplain PlacementRegistry#closingOf closing} of each placement that has been found empty since
+ */
 public record PlanCommands(
         ProtocolLoop loop,
         TableSurveyor surveyor,
         PlacementRegistry placements,
         BackgroundControl background,
-        LogEnds logEnds) {
+        Function<Map<String, Long>, CompletableFuture<Void>> onRemoved) {
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
 
@@ -73,7 +76,7 @@ public record PlanCommands(
                 .thenRun(() -> meant.forEach(it -> closings.put(it.name(), placements.closingOf(it.name()))))
                 .thenCompose(closed -> surveyor.ofEverySite())
                 .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, " is closed now, but")))
-                .thenCompose(stillEmpty -> logEnds.record(closings))
+                .thenCompose(stillEmpty -> onRemoved.apply(closings))
                 .thenApply(recorded -> meant.get(0).close());
     }
 

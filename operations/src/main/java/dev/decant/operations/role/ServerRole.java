@@ -108,7 +108,7 @@ public final class ServerRole {
                 new TableSurveyor(ports, settings, sizer, usage),
                 placements,
                 new BackgroundControl(ports, settings.limits(), settings.site()),
-                logEnds);
+                logEnds::record);
         batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer, moves);
     }
 
