@@ -1,6 +1,6 @@
 # What still keeps moves noticed
 
-All runs are of `lab bench move --megabytes 500 --rate 2000 --warm-up 20 --quiet 8` on 32 cores, after [1800](1800-a-fills-files-are-built-once.md). No request failed, and every answer was right.
+Unless it says otherwise, a run is of `lab bench move --megabytes 500 --rate 2000 --warm-up 20 --quiet 8` on 32 cores, after [1800](1800-a-fills-files-are-built-once.md). No request failed, and every answer was right.
 Each line is one run. Hosts differed, and *stolen* is how long the machine's cores waited for the host's, so only large differences count.
 
 | | MB/s | µs a row | p99 ratio of reads / writes | stolen, s |
@@ -35,6 +35,20 @@ In turns, on a host that was busy until the last run. The newer commit also has 
 | p99 ratio of reads | 2.86, 7.5 | 3.74, 3.79, 1.93 |
 | p99 ratio of writes | 3.03, 12.8 | 4.89, 4.87, 1.05 |
 | stolen, s | 1,478, 1,136 | 1,017, 725, 240 |
+
+## The other targets
+
+Each is one run in one site of three nodes, with both fixes, and nothing was tuned for them. Only the split had a quiet host. The last two had 8 cores for all processes and the load.
+There the search for capacity found just 3,522 requests a second, and 80% of that kept only 3.4 cores busy, so those two are easier than they sound.
+
+| | requests a second | result | p99 of reads / writes before, ms | during | after | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 moves among 70,000 tables of 5 documents | 2,000 | 37 s | 14.1 / 34.4 | 44.1 / 78.3 | 14.4 / 21.2 | 120 s, within 1.25 |
+| 3 million documents, from 16 shards to 256 | 2,000 | 32 s | 3.3 / 4.9 | 6.9 / 10.4 | 2.3 / 4.5 | 10 GB in 75 s |
+| `lab bench move --megabytes 500`, at 80% | 2,817 | 13.5 MB/s | 8.4 / 14.7 | 52.1 / 94.1 | 16.0 / 30.3 | 40 MB/s |
+| a node with 1 GB, killed, emptied and rebuilt at 60% | 2,113 | 18 s | 20.4 / 32.3 | 30.2 / 45.2 | 11.9 / 20.9 | no failure, and under 2 times |
+
+No request failed in any. Against the window after it, the rebuild's ratio is 2.5 and not 1.5. The small moves have time to spare, so pacing their steps is the next thing to try.
 
 ## The limits
 
