@@ -170,11 +170,26 @@ final class ReplicaPlanner {
                 .toList();
         // The word for a successor that never voted says nothing of the writes that its predecessor holds.
         boolean anyHasVoted = candidates.stream().anyMatch(Holder::admitted);
+        if (!othersVote && wasFoundedOnAGoneNode(seat)) {
+            return true;
+        }
         return !(othersVote && seat.group.canMove())
                 && candidates.stream()
                         .filter(it -> it.admitted() || !anyHasVoted)
                         .map(it -> survey.stageOf(it.node()))
                         .anyMatch(it -> it == Standing.Stage.GIVEN_UP || (it.isRemoved() && othersVote));
+    }
+
+    /**
+     * Another site may make a group before it hears that a node has left. A node is gone only once it holds nothing, so it never voted
+     * in that group. The other replicas would wait for it for ever, and nobody would know to give the word.
+     */
+    private boolean wasFoundedOnAGoneNode(Seat seat) {
+        Holder holder = seat.group.group.admitted(survey.site(), seat.number);
+        return !Group.isCatalog(holder.id().group())
+                && holder.id().rank() == 0
+                && seat.group.bytes == 0
+                && survey.stageOf(holder.node()) == Standing.Stage.GONE;
     }
 
     private void giveWord(Seat seat) {

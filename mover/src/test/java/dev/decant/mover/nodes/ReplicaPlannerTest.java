@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -111,6 +112,22 @@ class ReplicaPlannerTest {
 
         site.set(holding.node(), GIVEN_UP);
         assertThat(round.get()).containsExactly(new Succession(next, next.node(), 0, true));
+    }
+
+    @Test
+    void anEmptyGroupThatWasFoundedOnAGoneNodeNeedsNoOperator() {
+        PaperSite site = new PaperSite();
+        List<NodeRef> nodes = site.addNodes(4, 1, TB, SETTLED);
+        site.addGroup("hot", 0);
+        nodes.subList(0, 2).forEach(site::silence);
+
+        site.set(nodes.get(0), Standing.Stage.REMOVED);
+        assertThat(new ReplicaPlanner(site.survey(), Set.of()).next()).isEmpty();
+
+        site.set(nodes.get(0), Standing.Stage.GONE);
+        assertThat(new ReplicaPlanner(site.survey(), Set.of()).next())
+                .singleElement()
+                .matches(it -> it.isByWord() && it.to().equals(nodes.get(3)));
     }
 
     @Test

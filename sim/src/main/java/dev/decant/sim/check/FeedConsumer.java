@@ -85,6 +85,8 @@ public final class FeedConsumer {
         SimulatedProcess<ServerRole> server = anyServer();
         Map<String, History.Start> began = now();
         Map<String, History.Start> since = new TreeMap<>(createdAt);
+        // A call that waits at a paused server may be answered by a later feed of the name, which began later.
+        long sinceOf = id;
         FeedQuery query = new FeedQuery(prefix, segment, segments, limit, wait);
         return server.ask(role ->
                         role.feeds().find(NAME).thenCompose(feed -> role.feeds().read(feed, query, () -> true)))
@@ -99,7 +101,7 @@ public final class FeedConsumer {
                                     .forEach(it -> lastChanges.merge(
                                             new Place(it.table(), it.row().key()), it.row(), Row::merge));
                         }
-                        if (page.isCaughtUp() && segments == 1 && page.ack().feed() == id) {
+                        if (page.isCaughtUp() && segments == 1 && page.ack().feed() == sinceOf) {
                             since.forEach((table, start) ->
                                     expectAcknowledged(table, start, requireNonNull(began.get(table))));
                         }
