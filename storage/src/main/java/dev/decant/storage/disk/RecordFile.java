@@ -73,10 +73,23 @@ final class RecordFile {
 
     /** Shows each record whose parts are all intact, also after one that is not. */
     static void forEachIntact(Path file, Visitor visitor) throws IOException, RocksDBException {
+        forEachIntactAfter(file, 0, visitor);
+    }
+
+    static boolean hasIntactAfter(Path file, long position) throws IOException, RocksDBException {
+        boolean[] found = {false};
+        forEachIntactAfter(file, position, record -> found[0] = true);
+        return found[0];
+    }
+
+    private static void forEachIntactAfter(Path file, long position, Visitor visitor)
+            throws IOException, RocksDBException {
+        long start = -BLOCK_BYTES;
         ByteArrayOutputStream parts = new ByteArrayOutputStream();
         boolean isBegun = false;
         try (InputStream in = Files.newInputStream(file)) {
             for (byte[] bytes = in.readNBytes(BLOCK_BYTES); bytes.length > 0; bytes = in.readNBytes(BLOCK_BYTES)) {
+                start += BLOCK_BYTES;
                 ByteBuffer block = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
                 for (int at = 0; at + HEADER_BYTES <= bytes.length; at += HEADER_BYTES + lengthAt(block, at)) {
                     int type = isIntact(block, at) ? bytes[at + HEADER_BYTES - 1] : 0;
@@ -89,7 +102,9 @@ final class RecordFile {
                     }
                     if (isBegun && (type == WHOLE || type == LAST)) {
                         isBegun = false;
-                        visitor.visit(ByteBuffer.wrap(parts.toByteArray()));
+                        if (start + at >= position) {
+                            visitor.visit(ByteBuffer.wrap(parts.toByteArray()));
+                        }
                     }
                 }
             }

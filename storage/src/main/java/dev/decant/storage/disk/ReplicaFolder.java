@@ -29,6 +29,10 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
         boolean isNamed = identity.isOn(path);
         // On a full disk, this may be the room that the opening needs.
         Folders.deleteAll(path.resolve(Staging.FOLDER));
+        // A note is of this boot, so then no power was lost.
+        if (proof.note().isEmpty()) {
+            TornTail.cutIn(path);
+        }
         for (String name : names) {
             if (name.endsWith(".log")) {
                 RecordFile.wholeBytes(path.resolve(name));

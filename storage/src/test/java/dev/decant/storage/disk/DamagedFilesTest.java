@@ -189,6 +189,28 @@ class DamagedFilesTest {
         assertThat(after(() -> cut(log, before + 100))).isEqualTo(Outcome.OLD);
     }
 
+    /** The file's length reached the disk, and its last pages did not. With a later write behind them, they are damage. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLossOfPowerLeavesZerosInTheLastWrite(boolean isWrittenAfterwards) throws IOException {
+        Path log = last(LOG);
+        int unwritten = (int) (Files.size(log) + 100) / 4096 * 4096 + 4096;
+        write("y", 100);
+        int end = (int) Files.size(log);
+        if (isWrittenAfterwards) {
+            write("z", 1);
+        }
+        shutDown();
+
+        assertThat(after(() -> {
+                    byte[] bytes = Files.readAllBytes(log);
+                    Arrays.fill(bytes, unwritten, isWrittenAfterwards ? unwritten + 4096 : end, (byte) 0);
+                    Files.write(log, bytes);
+                    machine.restart(true);
+                }))
+                .isEqualTo(isWrittenAfterwards ? Outcome.DAMAGED : Outcome.OLD);
+    }
+
     /** The ingest records the last sequence number in the MANIFEST, so that number would not show the loss. */
     @Test
     void theLogIsCutBeforeAnIngest() throws IOException {
