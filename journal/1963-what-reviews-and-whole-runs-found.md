@@ -32,4 +32,4 @@ That only makes the disk old, which a join makes up for. A flipped byte still co
 - Checks that are weaker than their promises: the wide run allows more than three readings after a mover's crash, so that limit is **not shown**; the feeds' checker excuses every 410 once a group's sites are retired; and the five of 1841.
 - By reading only: a group whose recording fails before it is listed on all its nodes may never vote, and would hold up a drain.
 - A saturated server seemed to starve new connections for over 30 s. That was not looked into.
-- CI's 300 seeds shift with every change. One failed in three of five whole sets, so 10,000 would not pass yet.
+- CI's 300 seeds shift with every change. Whole sets had 1, 6, 0, 1, 1 and 0 failures, so 10,000 would not pass yet.
