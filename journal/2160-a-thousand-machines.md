@@ -1,0 +1,8 @@
+# A thousand machines
+
+## The question
+
+Do the costs of a request, a handshake and a move stay flat from the cell to four sites of 250 machines, with 600 servers and real delays?
+One machine cannot hold 1,500 JVMs under load. Its loopback also makes packets nearly free, and its nodes share one disk, which is what [limits moves there](1801-what-still-keeps-moves-noticed.md).
+
+The large run is made once. `cell.shape` goes first, on 44 machines of the same kinds. It rehearses every script, and gives the figures to compare with.
