@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.store.port.Network;
 import dev.decant.store.port.Network.Lane;
+import dev.decant.wire.process.AcceptPace;
 import dev.decant.wire.process.NettyLoop;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -73,6 +74,7 @@ public final class WireListener implements AutoCloseable {
                 .group(loop.netty())
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new AcceptPace(loop::nanos, MOST_STRANGERS / 4))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, Dialer.SOCKET_BUFFER)
                 .childHandler(new ChannelInitializer<SocketChannel>() {

@@ -4,6 +4,7 @@ import dev.decant.os.HangUp;
 import dev.decant.os.SynFilter;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.monitoring.RequestMetrics;
+import dev.decant.wire.process.AcceptPace;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -103,6 +104,7 @@ public final class HttpListener {
                 .group(thread)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new AcceptPace(loop::nanos, mostConnections / STRANGERS_SHARE_OF_CONNECTIONS / 2))
                 .childOption(
                         ChannelOption.RCVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator(64, 2048, RequestDecoder.READ_BYTES))

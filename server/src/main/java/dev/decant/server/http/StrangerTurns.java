@@ -12,6 +12,8 @@ import java.util.function.Predicate;
  * thousand in a row would hold up every client, and the lease. So after each short turn strangers rest as long again,
  * and what they send meanwhile waits, one address after another. Addresses that have shown a token before get every
  * other turn.
+ *
+ * <p>On a saturated loop a rest lasts far longer than was meant, and the next turn is longer in proportion.
  */
 final class StrangerTurns {
     private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
@@ -19,12 +21,16 @@ final class StrangerTurns {
     /** A turn that seems longer was the process's pause. */
     private static final long LONGEST_REST_NANOS = Duration.ofMillis(20).toNanos();
 
+    private static final long LONGEST_TURN_NANOS = Duration.ofMillis(250).toNanos();
+
     private final ProtocolLoop loop;
     private final Predicate<InetAddress> isKnown;
     private final StrangerQueue<Runnable> known = new StrangerQueue<>(Strangers::takeInTurn);
     private final StrangerQueue<Runnable> unknown = new StrangerQueue<>(Strangers::takeInTurn);
     private boolean knownGoFirst;
     private long spentNanos;
+    private long turnNanos = TURN_NANOS;
+    private long restBeganAt;
 
     StrangerTurns(ProtocolLoop loop, Predicate<InetAddress> isKnown) {
         this.isKnown = isKnown;
@@ -32,7 +38,7 @@ final class StrangerTurns {
     }
 
     boolean isResting() {
-        return spentNanos > TURN_NANOS;
+        return spentNanos > turnNanos;
     }
 
     /** Only while they are not resting. */
@@ -42,6 +48,7 @@ final class StrangerTurns {
         boolean wasResting = isResting();
         spentNanos += loop.nanos() - began;
         if (isResting() && !wasResting) {
+            restBeganAt = loop.nanos();
             loop.after(Duration.ofNanos(Math.min(spentNanos, LONGEST_REST_NANOS)), this::nextTurn);
         }
     }
@@ -56,6 +63,7 @@ final class StrangerTurns {
     }
 
     private void nextTurn() {
+        turnNanos = Math.max(TURN_NANOS, Math.min(LONGEST_TURN_NANOS, (loop.nanos() - restBeganAt) / 2));
         spentNanos = 0;
         while (!isResting()) {
             knownGoFirst = !knownGoFirst;

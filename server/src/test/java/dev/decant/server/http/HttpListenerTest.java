@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -494,6 +495,39 @@ class HttpListenerTest {
         }
         release.complete(null);
         assertThat(ask(get("/wait")).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aSaturatedLoopLetsACrowdInWithinAFewTurns() throws Exception {
+        List<RawClient> crowd = new ArrayList<>();
+        CompletableFuture<Double> letIn = new CompletableFuture<>();
+        loop.execute(() -> {
+            waiting.release();
+            release.join();
+            turnSlowly(4, letIn);
+        });
+        waiting.acquire();
+        while (crowd.size() < 120) {
+            crowd.add(new RawClient(address).send(get("/name/a")));
+        }
+        release.complete(null);
+
+        assertThat(letIn.get()).isEqualTo(120);
+        for (RawClient client : crowd) {
+            assertThat(client.receive().status()).isEqualTo(200);
+            client.close();
+        }
+    }
+
+    private void turnSlowly(int turns, CompletableFuture<Double> connections) {
+        if (turns == 0) {
+            connections.complete(meters.get("decant.http.connections").gauge().value());
+            return;
+        }
+        new CompletableFuture<>()
+                .completeOnTimeout(null, 50, TimeUnit.MILLISECONDS)
+                .join();
+        loop.after(Duration.ZERO, () -> turnSlowly(turns - 1, connections));
     }
 
     @Test

@@ -12,6 +12,11 @@ final class ManualLoop implements ProtocolLoop {
     private final List<Runnable> timers = new ArrayList<>();
     private long nanos;
 
+    /** As work on the loop does, so no timer runs. */
+    void spend(Duration time) {
+        nanos += time.toNanos();
+    }
+
     void pass(Duration time) {
         nanos += time.toNanos();
         List<Runnable> due = List.copyOf(timers);

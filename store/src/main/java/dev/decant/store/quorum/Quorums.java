@@ -12,8 +12,10 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks the replicas of a group that one site uses, until some of their answers make a quorum. Those answers are the result. */
 public final class Quorums {
     private static final int MOST_REPEATS = 3;
+    private static final int MOST_POSTPONEMENTS = 10;
     private static final Duration FIRST_REST = Duration.ofMillis(25);
 
     private final ProtocolLoop loop;
@@ -32,6 +35,14 @@ public final class Quorums {
 
     /** Watches the polls in which a holder has failed. */
     private final SlowNodes troubled;
+
+    private final HedgeAllowance pastOne = new HedgeAllowance();
+
+    /** Apart, as every read of another site's replicas is slow at both. */
+    private final HedgeAllowance pastBoth = new HedgeAllowance();
+
+    /** The nodes that have answered nothing since a hedge past them was put off. */
+    private final Map<String, Long> unheardSince = new HashMap<>();
 
     public Quorums(ProtocolLoop loop, Peers peers, GroupViews groups, StoreLimits limits) {
         this.loop = loop;
@@ -103,6 +114,8 @@ public final class Quorums {
                     (holder, turn) -> peers.call(holder, call, turn == 1 ? brief : request, limits.callTimeout()));
             poll.askUpTo(view.quorum());
             if (order.size() > view.quorum()) {
+                pastOne.countRead();
+                pastBoth.countRead();
                 slow.watch(poll.quorum, poll::hedge);
             }
             return poll.quorum;
@@ -127,6 +140,7 @@ public final class Quorums {
         final List<String> reasons = new ArrayList<>();
         int asked;
         int repeats;
+        int postponements;
         long firstAnswerAt;
         boolean hasLookedAgain;
         boolean isLooking;
@@ -236,10 +250,35 @@ public final class Quorums {
                     slow.passOver(holder);
                 }
             }
-            askRest();
+            if ((answers.isEmpty() ? pastBoth : pastOne).take()) {
+                askRest();
+            } else {
+                postponeHedge();
+            }
+        }
+
+        /** A node that is only busy is waited for, but not one that has fallen silent. */
+        void postponeHedge() {
+            List<String> nodes = holders.subList(0, asked).stream()
+                    .filter(holder -> answers.stream().noneMatch(it -> it.from().equals(holder)))
+                    .map(holder -> holder.node().name())
+                    .toList();
+            long now = loop.nanos();
+            nodes.forEach(node -> unheardSince.putIfAbsent(node, now));
+            troubled.watch(quorum, () -> {
+                if (++postponements == MOST_POSTPONEMENTS
+                        || nodes.stream().anyMatch(node -> unheardSince.getOrDefault(node, now + 1) - now <= 0)) {
+                    askRest();
+                } else {
+                    postponeHedge();
+                }
+            });
         }
 
         void heard(Holder holder, Answer<A> answer, @Nullable Throwable failure) {
+            if (failure == null) {
+                unheardSince.remove(holder.node().name());
+            }
             if (failure != null && !(Async.cause(failure) instanceof Unavailable)) {
                 quorum.completeExceptionally(Async.cause(failure));
                 return;

@@ -22,6 +22,7 @@ import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
 import dev.decant.store.port.Network;
+import dev.decant.store.port.Network.Lane;
 import dev.decant.store.port.StoreLimits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -118,6 +119,43 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
         sent.clear();
         rows.read(STORAGE, KEY);
         assertThat(sent).extracting(Sent::seat).containsExactly(1, 2);
+    }
+
+    @Test
+    void whenAllReadsAreSlowTheThirdReplicaIsAskedOnlyInPlaceOfASilentOne() {
+        int hedged = 0;
+        CompletableFuture<Optional<Row>> read = slowRead();
+        while (sent.size() == 3) {
+            assertThat(++hedged).isLessThan(2 * HedgeAllowance.BURST);
+            answer(0, ReplicaCalls.READ, whole(NEW), FIRST);
+            answer(1, ReplicaCalls.READ, head(NEW), FIRST);
+            read = slowRead();
+        }
+
+        rows.write(STORAGE, List.of(NEW), true);
+        answer(0, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+        answer(1, ReplicaCalls.READ, head(NEW), FIRST);
+        sent.clear();
+        pass(StoreLimits.STANDARD.retryAfter());
+        assertThat(sent).isEmpty();
+
+        pass(StoreLimits.STANDARD.retryAfter());
+        answer(2, ReplicaCalls.READ, whole(NEW), FIRST);
+        assertThat(read).isCompletedWithValue(Optional.of(NEW));
+    }
+
+    private CompletableFuture<Optional<Row>> slowRead() {
+        sent.clear();
+        CompletableFuture<Optional<Row>> read = rows.read(STORAGE, KEY);
+        pass(Duration.ofMillis(10));
+        return read;
+    }
+
+    private void pass(Duration time) {
+        now += time.toNanos();
+        List<Runnable> due = List.copyOf(timers);
+        timers.clear();
+        due.forEach(Runnable::run);
     }
 
     @Test
