@@ -1,11 +1,14 @@
 package dev.decant.mover.groups;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.ChunkCopier;
 import dev.decant.mover.pacing.Chunk;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
@@ -73,9 +76,17 @@ public final class FillChunks {
                         .thenApply(holders ->
                                 new Receivers(to, holders, group.quorum(), 0, replicas.silentAmong(holders, to))))
                 .thenCombine(
-                        baseline, (receivers, stable) -> new Send(from, receivers, range, reach, stable, true, pace))
+                        baseline,
+                        (receivers, stable) ->
+                                new Send(from, receivers, range, reach, stable, true, pace, chunkOf(pass, range)))
                 .thenCompose(send -> order(send, turn))
                 .thenApply(sent -> new Chunk(sent.end(), sent.rows(), sent.bytes()));
+    }
+
+    private long chunkOf(RangePass pass, HashRange range) {
+        String name = String.join(
+                "/", pass.label(), replicas.site(), pass.from().id(), pass.to().id(), range.from() + "-" + range.to());
+        return Key.digest(name.getBytes(UTF_8));
     }
 
     private CompletableFuture<TransferCalls.Outcome> order(Send send, int turn) {

@@ -10,7 +10,6 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Violation;
-import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,14 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Keeps ordering moves, and follows each to its purge. It counts the rows of the source that scans of any disk have passed. */
 final class SteadyMoves {
     private static final int MOST_READINGS = 3;
-
-    /** The next mover repeats a load and a verification from their checkpoints, and so small a table has none to speak of. */
-    private static final int READINGS_PER_CRASH = 2;
 
     /** Of two orders that race, one is superseded, and rightly never purged. */
     private static final Duration AN_ORDER_LANDS_WITHIN = Duration.ofSeconds(10);
@@ -100,8 +95,6 @@ final class SteadyMoves {
         long began = world.timeline().now() + order.terms().retain().toNanos();
         long[] bySite = new long[world.sites().size()];
         scanned.put(from.id(), bySite);
-        List<Machine> movers =
-                deployment.movers().stream().map(SimulatedProcess::machine).toList();
         String[] complaint = {"no server tells of the move of " + table};
         watch.expect(
                 () -> {
@@ -124,21 +117,10 @@ final class SteadyMoves {
                     watch.countUpTo(
                             "move-purged-within-%03d-s", (world.timeline().now() - began) / 1e9, 15);
                     purged++;
-                    wasteful += IntStream.range(0, bySite.length)
-                                    .anyMatch(site -> bySite[site] > rows * mostReadings(movers, site))
-                            ? 1
-                            : 0;
+                    wasteful += readings > MOST_READINGS ? 1 : 0;
                     scanned.remove(from.id());
                     moving.remove(table);
                 });
-    }
-
-    private static long mostReadings(List<Machine> moversAtFirst, int site) {
-        return MOST_READINGS
-                + READINGS_PER_CRASH
-                        * moversAtFirst.stream()
-                                .filter(it -> it.site() == site && it.isCrashed())
-                                .count();
     }
 
     private SimulatedProcess<ServerRole> anyServer() {

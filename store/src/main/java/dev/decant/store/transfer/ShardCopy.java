@@ -58,7 +58,8 @@ record ShardCopy(Workbench bench, Holder from, Optional<WorkPriority> pace, Bool
                 Long.MAX_VALUE / 4,
                 baseline,
                 !from.site().equals(bench.site()),
-                pace);
+                pace,
+                0);
         return bench.errands().run(from, TransferCalls.SEND, send, wanted).thenAccept(sent -> {});
     }
 }

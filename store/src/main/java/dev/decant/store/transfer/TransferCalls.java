@@ -125,6 +125,7 @@ public final class TransferCalls {
      * @param baseline for a load: rows that were logged beyond it are logged by the receivers too. Absent for a verification
      * @param forQuorum whether the sender must first have all that its site's quorum has
      * @param pace absent for a join
+     * @param chunk the same for every try of one chunk of one pass, or 0
      */
     public record Send(
             @Tag(1) Shard from,
@@ -133,7 +134,8 @@ public final class TransferCalls {
             @Tag(4) long bytes,
             @Tag(5) Optional<Baseline> baseline,
             @Tag(6) boolean forQuorum,
-            @Tag(7) Optional<WorkPriority> pace) {}
+            @Tag(7) Optional<WorkPriority> pace,
+            @Tag(70) long chunk) {}
 
     /** @param logsAll the receivers also log the rows that no log of the sender has */
     public record Baseline(@Tag(1) LogVector vector, @Tag(2) boolean logsAll) {
