@@ -37,6 +37,8 @@ public record FirstPromotion(ProtocolLoop loop, ProcessIdentity settings, FactRe
                         .canShareRowsWith(incarnation.top().order().target().orElseThrow()))
                 .filter(it -> it.isFirstStorage(settings.sites())
                         && it.isConfirmedOutside(settings.site(), Step.COPIED, settings.sites()))
+                // A site that is alone has nobody's confirmation to show that the step was written.
+                .filter(it -> settings.sites().size() > 1 || it.reached(Step.COPIED))
                 .findFirst();
     }
 
