@@ -75,7 +75,7 @@ public final class GroupSteps implements StepWork {
                 switch (step) {
                     // A creation that raced another is filled by the carry alone, since its target is live at once.
                     case MIRRORING ->
-                        (task.order().kind() == Order.Kind.CREATION ? open(task) : Async.done())
+                        (task.order().kind() == Order.Kind.CREATION ? open(task) : recordDepartures(task, incarnation))
                                 .thenCompose(opened -> carry(task, incarnation, handovers))
                                 .thenCompose(carried -> carryBack(task, incarnation));
                     case COPIED ->
@@ -169,6 +169,42 @@ public final class GroupSteps implements StepWork {
 
     private CompletableFuture<Void> open(MoveTask task) {
         return copies.open(Owner.of(task), task.order().target().orElseThrow());
+    }
+
+    /** Every site has filled the target by now, from the storage to which it last switched. */
+    private CompletableFuture<Void> recordDepartures(MoveTask task, TableIncarnation incarnation) {
+        Order order = task.order();
+        List<Storage> left = Stream.concat(
+                        sources(incarnation).stream(),
+                        settings.sites().stream().flatMap(site -> incarnation.lastSwitchIn(site).stream()))
+                .filter(it -> order.target().filter(order.rank()::made).isPresent()
+                        && !order.targets(it)
+                        && !it.runs().isEmpty())
+                .distinct()
+                .toList();
+        return Async.forEach(
+                left,
+                1,
+                source -> copies.replicas()
+                        .isHere(source)
+                        .thenCompose(isHere -> isHere ? Async.done() : recordDeparture(task, source)));
+    }
+
+    private CompletableFuture<Void> recordDeparture(MoveTask task, Storage source) {
+        Departures departures =
+                new Departures(ports.metadata(), settings.limits().partitionPageLines());
+        return copies.replicas()
+                .isGone(source)
+                .thenCompose(isGone -> Copies.forEachShard(
+                        source,
+                        shard -> (isGone
+                                        ? CompletableFuture.completedFuture(Departures.UNKNOWN)
+                                        : barriers.vectorOf(shard.group(), settings.site()))
+                                .thenCompose(logged -> departures.record(
+                                        shard.group(),
+                                        task.table(),
+                                        task.order().moveId(),
+                                        logged))));
     }
 
     /** The carry of COPIED then logs those rows in the mirror too. */

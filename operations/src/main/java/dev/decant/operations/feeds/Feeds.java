@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.groups.Departures;
 import dev.decant.mover.groups.StorageOwners;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
@@ -14,12 +15,15 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.quorum.GroupLogs;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -31,12 +35,16 @@ public final class Feeds {
     private static final int MOST = 1000;
     private static final int GROUPS_AT_ONCE = 64;
 
+    /** Among a feed's positions, it says that movers have recorded {@link Departures} for all of its life. Those of 0.3.0 did not. */
+    private static final FeedPosition KNOWS_DEPARTURES = new FeedPosition(Group.CATALOG, LogVector.of(0, 1), 0);
+
     private final ProtocolLoop loop;
     private final StoreClient client;
     private final FeedStore store;
     private final GroupLogs logs;
     private final ChangeReader changes;
     private final LogEnds logEnds;
+    private final Departures departures;
 
     /** Bounds the memory of calls that read, however many wait. */
     private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 8);
@@ -44,6 +52,7 @@ public final class Feeds {
     public Feeds(
             Ports ports, Limits limits, StoreClient client, Catalog catalog, Documents documents, LogEnds logEnds) {
         this.logEnds = logEnds;
+        this.departures = new Departures(ports.metadata(), limits.partitionPageLines());
         this.loop = ports.loop();
         this.client = client;
         this.store = new FeedStore(ports.metadata(), limits.partitionPageLines());
@@ -95,7 +104,7 @@ public final class Feeds {
     }
 
     private CompletableFuture<List<FeedPosition>> presentPositions() {
-        List<FeedPosition> positions = new ArrayList<>();
+        List<FeedPosition> positions = new ArrayList<>(List.of(KNOWS_DEPARTURES));
         return logEnds.read()
                 .thenCompose(ends -> client.directory()
                         .groupIds()
@@ -122,9 +131,9 @@ public final class Feeds {
         });
     }
 
-    /** Leaves out the groups that owe the feed nothing. If any other has gone with its sites, nobody knows what the feed has missed. */
+    /** Leaves out the groups that owe the feed nothing. One that has gone with its sites owes only what has been moved off it. */
     private CompletableFuture<List<FeedPosition>> unfinished(
-            Feed feed, List<FeedPosition> positions, Map<Long, LogEnds.End> ends) {
+            Feed feed, String scope, List<FeedPosition> positions, Map<Long, LogEnds.End> ends) {
         List<FeedPosition> left = positions.stream()
                 .filter(it -> !it.vector().covers(LogEnds.AFTER_RETIREMENT))
                 .filter(it -> {
@@ -132,15 +141,29 @@ public final class Feeds {
                     return end == null || !end.isReachedBy(it.vector());
                 })
                 .toList();
+        Set<FeedPosition> gone = new HashSet<>();
         return Async.forEach(
                         left,
                         GROUPS_AT_ONCE,
-                        it -> logs.exists(it.group()).thenAccept(exists -> {
-                            if (!exists) {
-                                throw FeedRead.expired(feed);
+                        it -> logs.exists(it.group()).thenCompose(exists -> {
+                            if (exists) {
+                                return Async.done();
                             }
+                            gone.add(it);
+                            return requireNothingMissed(feed, scope, it);
                         }))
-                .thenApply(asked -> left);
+                .thenApply(
+                        asked -> left.stream().filter(it -> !gone.contains(it)).toList());
+    }
+
+    /** Asked at every call, since a mover that has yet to hear of the retirement may still record a departure. */
+    private CompletableFuture<Void> requireNothingMissed(Feed feed, String scope, FeedPosition position) {
+        return store.positions(feed.id(), scope, List.of(KNOWS_DEPARTURES.group()))
+                .thenAcceptBoth(departures.anyBeyond(position.group(), scope, position.vector()), (mark, isBehind) -> {
+                    if (isBehind || mark.get(0).vector().isEmpty()) {
+                        throw FeedRead.expired(feed);
+                    }
+                });
     }
 
     public CompletableFuture<Feed> find(String name) {
@@ -172,7 +195,7 @@ public final class Feeds {
         return client.directory()
                 .groupIds()
                 .thenCompose(all -> store.positions(feed.id(), query.scope(), query.shareOf(all)))
-                .thenCompose(positions -> ends.thenCompose(known -> unfinished(feed, positions, known)))
+                .thenCompose(positions -> ends.thenCompose(known -> unfinished(feed, query.scope(), positions, known)))
                 .thenCompose(positions -> new FeedRead(
                                 new FeedRead.Parts(loop, logs, changes, store, turns), feed, query, positions)
                         .run(isWanted));

@@ -16,6 +16,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
+import dev.decant.sim.nodes.Guests;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.Collection;
@@ -164,12 +165,29 @@ public final class FeedConsumer {
         StoreLimits limits = world.nodes().shape().limits();
         boolean areLogsLong = limits.logBytes() > StoreLimits.STANDARD.pageBytes()
                 && limits.logLasts().equals(StoreLimits.STANDARD.logLasts());
-        if (refusal.kind() == RequestRefused.Kind.GONE
-                && areLogsLong
-                && !world.nodes().guests().hasLostAGroup(site)) {
+        if (refusal.kind() == RequestRefused.Kind.GONE && areLogsLong && !mayHaveMissedAMovedRow()) {
             throw new Violation("feed", "a feed has expired, though logs last for days");
         }
         createdAt.clear();
+    }
+
+    /** A fill logs no old row. So if one of the feed's tables has left sites that are retired now, a change may exist that no log has. */
+    private boolean mayHaveMissedAMovedRow() {
+        Guests guests = world.nodes().guests();
+        List<InvariantChecker.Owner> copies = checker.owners().stream()
+                .filter(it -> tables.contains(it.table()))
+                .toList();
+        return guests.hasLostAGroup(site)
+                && copies.stream()
+                        .filter(it -> guests.isGone(it.storage(), site))
+                        .anyMatch(gone -> copies.stream()
+                                .anyMatch(later -> later.table().equals(gone.table())
+                                        && later.incarnation() == gone.incarnation()
+                                        && later.storage()
+                                                        .id()
+                                                        .compareTo(
+                                                                gone.storage().id())
+                                                > 0));
     }
 
     private void take(FeedPage.Changed change, Map<String, History.Start> began) {
