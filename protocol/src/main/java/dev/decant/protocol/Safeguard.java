@@ -99,6 +99,10 @@ public enum Safeguard {
     REPLICA_HANDS_OVER,
     /** So is one that has been replaced, before its folder is deleted. {@code Leftover} */
     REPLACED_HANDS_OVER,
+    /** An operator's word for a successor that never voted admits nobody past the holder before it. {@code ReplicaPlanner} */
+    WORD_NAMES_THE_HOLDER,
+    /** A removed node is passed over unasked only if both neighbours answer that they have never met it. {@code ReplicaPlanner} */
+    GONE_NODE_NEVER_VOTED,
     /** A source that has lost what a fill took from it gets that back from the mirror. {@code Copies} */
     CARRY_BACK,
     /** COPIED passes a barrier, on the sources or on the target. {@code GroupSteps} */

@@ -228,6 +228,13 @@ public final class NodeChanges {
             if (!stage.isRemoved() && !survey.isDown(node) && !(stage == Standing.Stage.DRAINED && held.isEmpty())) {
                 throw conflict("node-is-up", "node %s is up: drain it, and remove it once it is drained", name);
             }
+            // Another site may have founded a group on it before it heard of the drain.
+            if (stage == Standing.Stage.DRAINED
+                    && held.stream()
+                            .allMatch(
+                                    group -> survey.holdersOn(node, group).allMatch(it -> survey.isUnmet(group, it)))) {
+                return departure(survey.with(node, Standing.Stage.GONE), node);
+            }
             long atRisk = held.stream()
                     .filter(group -> survey.holdersOn(node, group)
                             .anyMatch(it -> it.admitted() && !survey.othersVote(group, it.seat())))

@@ -116,11 +116,7 @@ public final class NodeKeeper {
                                         || survey.stageOf(it) == Standing.Stage.EXPECTED
                                         || !survey.isDown(it)));
         Stream.concat(
-                        onTheirWay.stream()
-                                .filter(it -> survey.reportOf(it.node())
-                                        .flatMap(report -> report.of(it.id()))
-                                        .isEmpty())
-                                .map(Holder::node),
+                        onTheirWay.stream().filter(survey::isUnknownToItsNode).map(Holder::node),
                         survey.nodes().stream()
                                 .filter(it -> survey.reportOf(it)
                                         .filter(report -> !report.replaced().isEmpty())
@@ -132,7 +128,28 @@ public final class NodeKeeper {
                         survey.nodes(),
                         WRITES_AT_ONCE,
                         node -> conclude(survey, node, nextStage(survey, node, dead, shares, next)))
-                .thenCompose(concluded -> Async.forEach(next, WRITES_AT_ONCE, it -> Async.bestEffort(name(it))));
+                .thenCompose(concluded -> Async.forEach(next, WRITES_AT_ONCE, it -> Async.bestEffort(name(it))))
+                .thenCompose(named -> Async.forEach(untold(survey), WRITES_AT_ONCE, this::list));
+    }
+
+    /**
+     * The first holders whose nodes do not know of them, since whoever made their group failed half way. Beside a silent node they could
+     * not vote, and would only keep their own from being ready.
+     */
+    private static List<Holder> untold(SiteSurvey survey) {
+        return survey.groups().stream()
+                .filter(it -> !Group.isCatalog(it.id()))
+                .map(it -> it.latestIn(survey.site()))
+                .filter(all -> all.stream()
+                        .allMatch(it -> !survey.isDown(it.node())
+                                || survey.stageOf(it.node()).isRemoved()))
+                .flatMap(List::stream)
+                .filter(it -> it.id().rank() == 0 && survey.isUnknownToItsNode(it))
+                .toList();
+    }
+
+    private CompletableFuture<Void> list(Holder holder) {
+        return store.directory().listOnItsNode(holder).thenRun(() -> Succession.nudge(store, holder.node()));
     }
 
     /** Whoever named a successor in the catalog may have died before its node had heard. */

@@ -2,6 +2,7 @@ package dev.decant.mover.nodes;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.protocol.Safeguard;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
@@ -169,7 +170,8 @@ final class ReplicaPlanner {
                 .filter(it -> it.seat() == seat.number)
                 .toList();
         // The word for a successor that never voted says nothing of the writes that its predecessor holds.
-        boolean anyHasVoted = candidates.stream().anyMatch(Holder::admitted);
+        boolean anyHasVoted =
+                Safeguard.WORD_NAMES_THE_HOLDER.holds() && candidates.stream().anyMatch(Holder::admitted);
         if (!othersVote && wasFoundedOnAGoneNode(seat)) {
             return true;
         }
@@ -181,15 +183,13 @@ final class ReplicaPlanner {
     }
 
     /**
-     * Another site may make a group before it hears that a node has left. A node is gone only once it holds nothing, so it never voted
-     * in that group. The other replicas would wait for it for ever, and nobody would know to give the word.
+     * Another site may make a group before it hears that a node has left, and the other replicas would wait for that node for ever. But
+     * it may have voted there after all, between the last look at it and its going.
      */
     private boolean wasFoundedOnAGoneNode(Seat seat) {
         Holder holder = seat.group.group.admitted(survey.site(), seat.number);
-        return !Group.isCatalog(holder.id().group())
-                && holder.id().rank() == 0
-                && seat.group.bytes == 0
-                && survey.stageOf(holder.node()) == Standing.Stage.GONE;
+        return survey.stageOf(holder.node()) == Standing.Stage.GONE
+                && (survey.isUnmet(seat.group.group, holder) || !Safeguard.GONE_NODE_NEVER_VOTED.holds());
     }
 
     private void giveWord(Seat seat) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,6 +67,30 @@ public record SiteSurvey(
     /** Whether the seat's neighbours between them have every write that was acknowledged. */
     public boolean othersVote(Group group, int seat) {
         return group.seats() > 1 && voters(group) - (hasVoter(group, seat) ? 1 : 0) == group.seats() - 1;
+    }
+
+    /**
+     * Whether it is a first holder, and both neighbours answer that they know no term of it. It could have voted only after each had
+     * synced one. Two emptied disks would say the same, so this counts only for a node that had been found to hold nothing.
+     */
+    boolean isUnmet(Group group, Holder holder) {
+        return !Group.isCatalog(group.id())
+                && holder.id().rank() == 0
+                && group.seats() == Group.FULL_SEATS
+                && IntStream.range(0, group.seats())
+                        .filter(seat -> seat != holder.seat())
+                        .mapToObj(seat -> group.admitted(site, seat))
+                        .allMatch(witness -> reportOf(witness.node())
+                                .flatMap(it -> it.of(witness.id()))
+                                .filter(it -> it.unmet().contains(holder.seat()))
+                                .isPresent());
+    }
+
+    /** Whether its node answers, and does not show it. */
+    boolean isUnknownToItsNode(Holder holder) {
+        return reportOf(holder.node())
+                .filter(it -> it.of(holder.id()).isEmpty())
+                .isPresent();
     }
 
     /** The groups in which the node may be voting, or is named to. */

@@ -32,6 +32,7 @@ final class PaperSite {
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Map<Long, Long> bytes = new HashMap<>();
     private final Set<NodeRef> silent = new HashSet<>();
+    private final Map<NodeRef, List<Integer>> unmet = new HashMap<>();
 
     List<NodeRef> addNodes(int count, int racks, long disk, Standing.Stage stage) {
         List<NodeRef> added = new ArrayList<>();
@@ -75,6 +76,12 @@ final class PaperSite {
         silent.add(node);
     }
 
+    /** It answers that its replicas do not vote, and know no term of these seats. */
+    void joinWithout(NodeRef node, Integer... seats) {
+        silent.remove(node);
+        unmet.put(node, List.of(seats));
+    }
+
     SiteSurvey survey() {
         Map<NodeRef, List<NodeCalls.ReplicaReport>> held = groups.values().stream()
                 .flatMap(it -> it.latestIn(SITE).stream())
@@ -82,7 +89,11 @@ final class PaperSite {
                         Holder::node,
                         Collectors.mapping(
                                 it -> new NodeCalls.ReplicaReport(
-                                        it.id(), "", false, bytes.get(it.id().group())),
+                                        it.id(),
+                                        unmet.containsKey(it.node()) ? "catching up" : "",
+                                        false,
+                                        bytes.get(it.id().group()),
+                                        unmet.getOrDefault(it.node(), List.of())),
                                 Collectors.toList())));
         Map<String, NodeCalls.Report> reports = new HashMap<>();
         disks.forEach((node, disk) -> {

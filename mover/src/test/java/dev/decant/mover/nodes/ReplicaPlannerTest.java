@@ -115,12 +115,19 @@ class ReplicaPlannerTest {
     }
 
     @Test
-    void anEmptyGroupThatWasFoundedOnAGoneNodeNeedsNoOperator() {
+    void aGoneNodeNeedsNoOperatorOnlyIfBothNeighboursHaveNeverMetIt() {
         PaperSite site = new PaperSite();
         List<NodeRef> nodes = site.addNodes(4, 1, TB, SETTLED);
         site.addGroup("hot", 0);
         nodes.subList(0, 2).forEach(site::silence);
+        site.set(nodes.get(0), Standing.Stage.GONE);
+        site.joinWithout(nodes.get(2), 0, 1);
+        assertThat(new ReplicaPlanner(site.survey(), Set.of()).next()).isEmpty();
 
+        site.joinWithout(nodes.get(1));
+        assertThat(new ReplicaPlanner(site.survey(), Set.of()).next()).isEmpty();
+
+        site.joinWithout(nodes.get(1), 0);
         site.set(nodes.get(0), Standing.Stage.REMOVED);
         assertThat(new ReplicaPlanner(site.survey(), Set.of()).next()).isEmpty();
 

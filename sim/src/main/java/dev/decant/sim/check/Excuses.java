@@ -14,6 +14,7 @@ import dev.decant.store.format.Shard;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What is no longer owed once two of a site's three replicas have lost their disks. The site still owes its readers what one
@@ -23,11 +24,14 @@ import java.util.TreeMap;
 final class Excuses implements Trios.Listener {
     private record Reader(String table, int incarnation, int site) {}
 
+    private record Guest(String table, int site) {}
+
     private final InvariantChecker checker;
     private final World world;
     private final Map<String, Map<OrderRank, Storage>> promoted = new TreeMap<>();
     private final Map<Reader, OrderRank> switched = new HashMap<>();
     private final Map<String, Long> excesses = new HashMap<>();
+    private final Map<Guest, Long> lostHosts = new HashMap<>();
 
     Excuses(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -44,26 +48,29 @@ final class Excuses implements Trios.Listener {
         return excesses.getOrDefault(table, 0L);
     }
 
+    /** The same, and how often that site has lost the one whose replicas of the table it used. */
+    long excessesOf(String table, int site) {
+        return excessesOf(table) + lostHosts.getOrDefault(new Guest(table, site), 0L);
+    }
+
     @Override
     public void isBeyondTheLimit(Trio trio) {
         if (world.backend().isAbandoned(trio.site())) {
             checker.tables().forEach(table -> checker.history(table).release(trio.site()));
         }
-        countExcess(trio);
+        tablesIn(trio).forEach(table -> excesses.merge(table, 1L, Long::sum));
         world.nodes().guests().usersOf(trio).forEach(site -> excuse(site, trio));
     }
 
     private void hostIsLost(Trio guest) {
-        countExcess(guest);
+        tablesIn(guest).forEach(table -> lostHosts.merge(new Guest(table, guest.site()), 1L, Long::sum));
         excuse(guest.site(), guest);
     }
 
-    private void countExcess(Trio trio) {
-        for (Storage storage : world.backend().storages()) {
-            if (storage.runs().stream().anyMatch(run -> run.group() == trio.group())) {
-                excesses.merge(checker.ownerOf(storage).table(), 1L, Long::sum);
-            }
-        }
+    private Stream<String> tablesIn(Trio trio) {
+        return world.backend().storages().stream()
+                .filter(storage -> storage.runs().stream().anyMatch(run -> run.group() == trio.group()))
+                .map(storage -> checker.ownerOf(storage).table());
     }
 
     private void excuse(int site, Trio trio) {

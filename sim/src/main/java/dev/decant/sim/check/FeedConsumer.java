@@ -223,7 +223,8 @@ public final class FeedConsumer {
         TableRef table = place.table;
         if (isReported) {
             checker.paths().merge(FEED_CHECKED, 1L, Long::sum);
-        } else if (checker.excessesOf(table.name()) == 0 && !world.backend().isAbandoned(site)) {
+        } else if (checker.excessesOf(table.name(), site) == 0
+                && !world.backend().isAbandoned(site)) {
             throw new Violation(
                     "feed",
                     "the feed of %s has caught up without reporting %s/%s at %s",

@@ -29,7 +29,7 @@ final class LastCopies implements Trios.Listener {
         world.backend().purged(checker.ownerOf(shard).storage());
         excessesAtSeal.put(
                 new Seal(member, shard),
-                checker.excessesOf(checker.ownerOf(shard).table()));
+                checker.excessesOf(checker.ownerOf(shard).table(), member.node().site()));
     }
 
     @Override
@@ -43,7 +43,7 @@ final class LastCopies implements Trios.Listener {
     private void expectOtherCopies(Member member, Shard shard, DiskImage before) {
         InvariantChecker.Owner owner = checker.ownerOf(shard);
 
-        long excesses = checker.excessesOf(owner.table());
+        long excesses = checker.excessesOf(owner.table(), member.node().site());
         if (excesses != excessesAtSeal.getOrDefault(new Seal(member, shard), excesses)
                 || checker.history(owner.table()).mayBeDeleted(owner.incarnation())) {
             return;

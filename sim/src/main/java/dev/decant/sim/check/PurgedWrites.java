@@ -38,14 +38,14 @@ final class PurgedWrites {
                 ? Map.of()
                 : checker.history(owner.table())
                         .acknowledgedIn(owner.incarnation(), key -> Optional.ofNullable(onDisk.get(key)));
-        held.add(new Held(site, owner, checker.excessesOf(owner.table()), writes));
+        held.add(new Held(site, owner, checker.excessesOf(owner.table(), site), writes));
         return writes;
     }
 
     void expectIn(Map<String, Optional<Storage>> primaries, List<String> sites) {
         for (Held it : held) {
             if (sites.contains(world.sites().get(it.site))
-                    && it.excesses == checker.excessesOf(it.owner.table())
+                    && it.excesses == checker.excessesOf(it.owner.table(), it.site)
                     && !checker.history(it.owner.table()).mayBeDeleted(it.owner.incarnation())) {
                 primaries.getOrDefault(it.owner.table(), Optional.empty()).ifPresent(primary -> expectIn(primary, it));
             }

@@ -62,7 +62,7 @@ final class VersionOrder {
                 .values()) {
             if (earlier.row.version().compareTo(version) > 0
                     && settledAt(earlier) <= began
-                    && earlier.excesses == checker.excessesOf(table)
+                    && earlier.excesses == checker.excessesOf(table, site)
                     && haveClocksSufficed(site, table, beganAt.getOrDefault(earlier.document(), 0L))) {
                 throw new Violation(
                         "versions",
@@ -115,7 +115,7 @@ final class VersionOrder {
                                     it -> new TreeMap<>())
                             .putIfAbsent(
                                     row.version(),
-                                    new Sent(row, world.timeline().now(), checker.excessesOf(owner.table())));
+                                    new Sent(row, world.timeline().now(), checker.excessesOf(owner.table(), site)));
                 }
             }
         }

@@ -7,7 +7,6 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
-import dev.decant.store.format.Tagged;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,10 +81,7 @@ public final class Guests {
     }
 
     private Stream<List<String>> sitesOf(int asked, String group) {
-        return store.visible(asked, MetadataPartition.inGroup("holders", group)).stream()
-                .filter(line -> line.key().equals("-"))
-                .map(line -> Tagged.decode(Group.class, line.value()).only())
-                .filter(sites -> !sites.isEmpty());
+        return store.founding(asked, group).map(Group::only).filter(sites -> !sites.isEmpty());
     }
 
     void note(Charter.Fence fence) {

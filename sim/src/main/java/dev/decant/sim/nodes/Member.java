@@ -20,6 +20,9 @@ public final class Member {
 
     boolean isAdmitted;
 
+    /** It was admitted without an operator, and has yet to get what its seat has acknowledged. */
+    boolean owesJoin;
+
     /** Its node has deleted it for a successor, which may be admitted and have yet to vote. */
     boolean hasLeft;
 

@@ -29,6 +29,7 @@ import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
@@ -43,6 +44,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The real nodes of all sites, and the network between them. */
 public final class SimulatedStore extends Backend {
@@ -291,6 +293,13 @@ public final class SimulatedStore extends Backend {
                         Lines.isValue(row) && Lines.partitionOf(row.key()).equals(partition.name()))
                 .map(Lines::toMetadata)
                 .toList();
+    }
+
+    /** The group as it was made, if that site's catalog has it. */
+    Stream<Group> founding(int site, String group) {
+        return visible(site, MetadataPartition.inGroup("holders", group)).stream()
+                .filter(line -> line.key().equals("-"))
+                .map(line -> Tagged.decode(Group.class, line.value()));
     }
 
     @Override

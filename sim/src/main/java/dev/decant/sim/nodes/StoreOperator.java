@@ -70,6 +70,9 @@ public final class StoreOperator {
                     provideSpares(trio);
                     waiting.add(trio.site());
                 }
+            } else if (lacksWitnesses(trio)) {
+                provideSpares(trio);
+                waiting.add(trio.site());
             }
             // A node never sets aside what may be the only copy.
             trio.members().stream()
@@ -83,6 +86,21 @@ public final class StoreOperator {
         store.nodes().stream()
                 .filter(node -> store.isFenced(node.site()))
                 .forEach(node -> node.machine().accept(node.node()::goOn));
+    }
+
+    /** A group was founded on removed nodes that never heard of it, and too few of its replicas are left to show that. */
+    private boolean lacksWitnesses(Trio trio) {
+        if (trio.hasVoted() || store.isFenced(trio.site())) {
+            return false;
+        }
+        String site = store.sites().get(trio.site());
+        return store.founding(trio.site(), Group.nameOf(trio.group())).anyMatch(group -> {
+            List<Holder> first = group.latestIn(site);
+            long living = first.stream()
+                    .filter(it -> !store.node(it.node().name()).isDead())
+                    .count();
+            return living < Math.min(2, first.size());
+        });
     }
 
     private void provideSpares(Trio trio) {
@@ -99,10 +117,26 @@ public final class StoreOperator {
     /** As {@code decant node give-up} does, with a configuration that has the spares. */
     public CompletableFuture<Void> giveUpTheDead(int site) {
         DeadMachines machines = new DeadMachines(store.clientIn(site));
-        return machines.find()
+        return agreeTo(machines)
                 .thenCompose(found -> found.isOfCatalog()
                         ? machines.replaceInCatalog(found).thenAccept(spares -> {})
                         : machines.giveUp(found.nodes(), List.of()));
+    }
+
+    /** The operator gives up the nodes that it finds. */
+    CompletableFuture<DeadMachines.Finding> agreeTo(DeadMachines machines) {
+        return machines.find().thenApply(found -> {
+            found.nodes().forEach(it -> store.trios().noteRemoval(it.name(), true));
+            return found;
+        });
+    }
+
+    /** Checks a removal, and lets the checkers know of one that is not refused. */
+    public CompletableFuture<NodeChanges.Change> remove(NodeChanges changes, String node, boolean acceptsLoss) {
+        return changes.remove(node, acceptsLoss).thenApply(change -> {
+            store.trios().noteRemoval(node, acceptsLoss);
+            return change;
+        });
     }
 
     /** As an operator's request to a server of the node's site does. */

@@ -128,6 +128,10 @@ public final class Trio {
         return isLast && !(isBesideTheDead && votingSeats().count() >= 2);
     }
 
+    boolean hasVoted() {
+        return hasVoted;
+    }
+
     boolean waitsForTheDead() {
         return hasVoted
                 && votingSeats().count() < Math.min(2, seats())
@@ -171,6 +175,7 @@ public final class Trio {
     void joined(Member member) {
         member.hasLostData = false;
         member.isAdmitted = true;
+        member.owesJoin = false;
         hasVoted = true;
         isBroken &= members.stream().anyMatch(it -> it.hasLostData && !isSuperseded(it));
     }
@@ -204,7 +209,7 @@ public final class Trio {
     }
 
     private boolean isWhole(Member member) {
-        return !isBroken && member.isAdmitted && !member.hasLostData && !isSuperseded(member);
+        return !isBroken && member.isAdmitted && !member.owesJoin && !member.hasLostData && !isSuperseded(member);
     }
 
     @Override

@@ -55,6 +55,9 @@ public final class Trios implements Drive.Watcher {
     private final Map<Folder, Member> members = new HashMap<>();
     private final Map<SimulatedNode, Set<Member>> joining = new HashMap<>();
     private final Set<String> admittedByWord = new HashSet<>();
+    private final Set<String> vouchedFor = new HashSet<>();
+    private final Set<String> removed = new HashSet<>();
+    private final Set<String> givenUp = new HashSet<>();
     private final Set<Integer> abandoned = new HashSet<>();
     private final List<Listener> listeners = new ArrayList<>();
 
@@ -92,17 +95,49 @@ public final class Trios implements Drive.Watcher {
     }
 
     /** By an operator's word this holder stands for its seat, so what only the earlier ones had counts as lost. */
-    public void giveUpBefore(String successor) {
+    void giveUpBefore(String successor) {
+        vouchedFor.add(successor);
+        admitUnjoined(successor);
+    }
+
+    /** The operator has asked for that, whatever becomes of the request. */
+    void noteRemoval(String node, boolean acceptsLoss) {
+        (acceptsLoss ? givenUp : removed).add(node);
+    }
+
+    /** The store admits a successor before it has joined. That excuses a loss only if an operator has given up the seat's holder. */
+    public void admitUnjoined(String successor) {
         admittedByWord.add(successor);
         all().forEach(trio -> trio.members().forEach(this::heedWord));
     }
 
     private void heedWord(Member member) {
         if (!admittedByWord.isEmpty() && admittedByWord.remove(member.id().toString()) && !member.isAdmitted) {
-            losing(member.folder());
-            member.isAdmitted = true;
-            lost(member.folder());
+            if (mayLackWrites(member)) {
+                losing(member.folder());
+                member.isAdmitted = true;
+                lost(member.folder());
+            } else {
+                member.isAdmitted = true;
+                member.owesJoin = true;
+            }
         }
+    }
+
+    private boolean mayLackWrites(Member successor) {
+        Trio trio = of(successor);
+        return vouchedFor.contains(successor.id().toString())
+                || trio.members().stream()
+                        .filter(it -> it.id().seat() == successor.id().seat() && it.isAdmitted)
+                        .max(Comparator.comparingLong(it -> it.id().rank()))
+                        .filter(it ->
+                                it.hasLostData || isWrittenOff(it.node().self().name(), trio))
+                        .isPresent();
+    }
+
+    /** With fewer than three replicas no successor can join without a word, so there a plain removal is one. */
+    private boolean isWrittenOff(String node, Trio trio) {
+        return givenUp.contains(node) || (removed.contains(node) && trio.seats() < Group.FULL_SEATS);
     }
 
     @Override

@@ -67,7 +67,10 @@ record MachineChanges(Nemesis nemesis, SimulatedStore store) {
     }
 
     private CompletableFuture<?> remove(SimulatedNode node) {
-        return order(node, "REMOVED", changes -> changes.remove(node.self().name(), false));
+        return order(
+                node,
+                "REMOVED",
+                changes -> store.operator().remove(changes, node.self().name(), false));
     }
 
     private CompletableFuture<?> order(

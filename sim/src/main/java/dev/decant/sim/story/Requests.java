@@ -181,7 +181,11 @@ final class Requests {
             case "retire" -> ok(role.sites().retire(List.of(words.word(1).split(","))));
             case "drain" -> ok(role.nodes().drain(words.word(1)).thenCompose(role.nodes()::order));
             case "remove" ->
-                ok(role.nodes().remove(words.word(1), words.has("accept-loss")).thenCompose(role.nodes()::order));
+                ok(stage.world()
+                        .nodes()
+                        .operator()
+                        .remove(role.nodes(), words.word(1), words.has("accept-loss"))
+                        .thenCompose(role.nodes()::order));
             case "remove-placement" -> ok(role.plans().remove(words.word(1)));
             case "add-site" ->
                 ok(role.siteCommands().add(words.word(1), stage.world().nodes().refsIn(words.word(1)), false));

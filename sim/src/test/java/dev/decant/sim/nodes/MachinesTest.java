@@ -73,7 +73,11 @@ class MachinesTest {
             assertThatThrownBy(() -> trial.ask(role -> role.nodes().remove("east-hot1", false)))
                     .hasMessageContaining("last copy");
         }
-        trial.ask(role -> role.nodes().remove("east-hot1", nodes == 1).thenCompose(role.nodes()::order));
+        trial.ask(role -> trial.world()
+                .nodes()
+                .operator()
+                .remove(role.nodes(), "east-hot1", nodes == 1)
+                .thenCompose(role.nodes()::order));
         trial.world().runFor(ofMinutes(1));
 
         assertThat(trial.get("east", "t", "k")).contains("1");
@@ -152,7 +156,7 @@ class MachinesTest {
         spare.restart();
         world.runFor(ofSeconds(20));
         DeadMachines machines = new DeadMachines(world.nodes().clientIn(0));
-        DeadMachines.Finding found = world.await(machines.find());
+        DeadMachines.Finding found = world.await(operator.agreeTo(machines));
         assertThat(found.isOfCatalog()).isTrue();
 
         assertThat(world.await(machines.replaceInCatalog(found))).contains(spare.self());

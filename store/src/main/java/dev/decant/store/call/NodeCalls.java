@@ -100,10 +100,12 @@ public final class NodeCalls {
      * @param waitingFor why it does not vote, or empty if it does
      * @param hasFailed whether that is its disk, so that it is not even catching up
      * @param bytes what it takes of the disk
+     * @param unmet the seats of its site of which it knows no term. None while its disk is closed
      */
     public record ReplicaReport(
             @Tag(1) ReplicaId id,
             @Tag(2) String waitingFor,
             @Tag(3) boolean hasFailed,
-            @Tag(4) long bytes) {}
+            @Tag(4) long bytes,
+            @Tag(5) List<Integer> unmet) {}
 }

@@ -243,12 +243,17 @@ public final class Directory implements GroupViews {
             return charters.get().thenCompose(charter -> catalogHolders.record(holder));
         }
         MetadataRow line = lineOf(holder);
-        return index(replicasOf(holder.node().name()), id)
+        return listOnItsNode(holder)
                 .thenCompose(indexed -> metadata.get().write(holdersOf(id), List.of(line)))
                 .thenRun(() -> {
                     heardOf(holder);
                     Async.bestEffort(metadata.get().write(NEWS, List.of(line)));
                 });
+    }
+
+    /** That is where a node looks for its groups. */
+    public CompletableFuture<Void> listOnItsNode(Holder holder) {
+        return index(replicasOf(holder.node().name()), holder.id().group());
     }
 
     static MetadataRow lineOf(Holder holder) {
@@ -277,18 +282,12 @@ public final class Directory implements GroupViews {
         return metadata.get()
                 .write(holdersOf(group.id()), List.of(new MetadataRow(FOUNDING, 1, Tagged.encode(group))))
                 .thenCompose(written -> index(GROUPS, group.id()))
-                .thenCompose(listed -> Async.forEach(
-                        group.holders(),
-                        WRITES_AT_ONCE,
-                        it -> index(replicasOf(it.node().name()), group.id())));
+                .thenCompose(listed -> Async.forEach(group.holders(), WRITES_AT_ONCE, this::listOnItsNode));
     }
 
     /** Gives a group its first holders in a new site. They are one line, so that nobody sees only some of the seats. */
     CompletableFuture<Void> extend(Group part) {
-        return Async.forEach(
-                        part.holders(),
-                        WRITES_AT_ONCE,
-                        it -> index(replicasOf(it.node().name()), part.id()))
+        return Async.forEach(part.holders(), WRITES_AT_ONCE, this::listOnItsNode)
                 .thenCompose(listed -> metadata.get()
                         .write(
                                 holdersOf(part.id()),

@@ -4,6 +4,7 @@ import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.Replica;
@@ -14,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** One of a node's replicas, and what the node tells it of the cluster. */
 final class HostedReplica implements Roster {
@@ -51,6 +53,14 @@ final class HostedReplica implements Roster {
 
     Replica replica() {
         return replica;
+    }
+
+    List<Integer> unmetSeats() {
+        List<Term> terms = replica.current().map(it -> it.voice().terms()).orElse(List.of());
+        return IntStream.range(0, Math.min(terms.size(), group.seats()))
+                .filter(seat -> terms.get(seat).equals(Term.NONE))
+                .boxed()
+                .toList();
     }
 
     void goOn() {

@@ -148,7 +148,8 @@ public final class StoreNode implements Network.Service {
                         it.getKey(),
                         it.getValue().replica().waitingFor(),
                         it.getValue().replica().hasFailed(),
-                        it.getValue().replica().usedBytes()))
+                        it.getValue().replica().usedBytes(),
+                        it.getValue().unmetSeats()))
                 .toList();
         String waitingFor = reports.stream()
                 .map(NodeCalls.ReplicaReport::waitingFor)
