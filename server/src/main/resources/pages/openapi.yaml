@@ -445,7 +445,7 @@ paths:
       tags: [Moves]
       operationId: startMove
       summary: Start a move
-      description: The placement or the shards must differ from the primary's. `409` while the server knows of a move of this table that is not yet promoted.
+      description: The placement or the shards must differ from the primary's, unless the move collects. `409` while the server knows of a move of this table that is not yet promoted.
       x-role: operator
       parameters:
         - $ref: "#/components/parameters/tableId"
@@ -460,6 +460,7 @@ paths:
                 shards: {$ref: "#/components/schemas/Shards"}
                 retain: {$ref: "#/components/schemas/Duration"}
                 hold: {type: boolean, description: Stop at consistent until promoted by hand.}
+                collect: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", description: "Drop the deletion markers that are older than this. Reservations that old then get `410`."}
       responses:
         "202": {$ref: "#/components/responses/Move"}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -1287,7 +1288,7 @@ components:
   schemas:
     Document: {type: object, additionalProperties: true}
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
-    Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. For a conditional write or a patch it is good for at least ten minutes, and for a plain write for ever."}
+    Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. For a conditional write or a patch it is good for at least ten minutes, and for a plain write for ever, unless a move collects the deletions of its time."}
     TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
     Feed: {type: object, required: [name, tablePrefix], properties: {name: {type: string}, tablePrefix: {type: string}}}
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
@@ -1339,6 +1340,8 @@ components:
         hold: {type: boolean}
         released: {type: boolean, description: Whether an operator has told this held move to be promoted.}
         retain: {$ref: "#/components/schemas/Duration"}
+        collect: {type: [string, "null"], description: The age beyond which it drops deletion markers.}
+        erased: {type: boolean, description: "Whether it collects, and no node's files hold those keys or their documents any more. From `purged` until then, `waitingFor` says why not."}
         batch: {type: [string, "null"]}
         orderedBy: {type: string}
         orderedIn: {type: string, description: A site.}
@@ -1564,6 +1567,7 @@ components:
         - {const: body-too-slow, title: "408", description: The body did not arrive within a minute.}
         - {const: table-exists, title: "409", description: "It is there, with another shape or before a restore."}
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
+        - {const: version-collected, title: "409", description: "A restore gave an absent key a version from a time whose deletions the table has collected."}
         - {const: reservation-reused, title: "409", description: Another conditional write or patch has had this reservation.}
         - {const: table-not-upgraded, title: "409", description: "Conditions, patches and a `ttl` wait until the upgrade has copied the table."}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}

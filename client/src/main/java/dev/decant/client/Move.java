@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
  * @param undoable whether its old copy is still there to go back to, or to expire
  * @param cancellable whether a cancel or rollback with an idempotency key would be taken. A server of an earlier release does not say, and then it is {@code undoable}
  * @param released whether an operator has told this held move to be promoted
+ * @param collect the age beyond which it drops deletion markers, or null
+ * @param erased whether no node's files hold those markers' keys or their documents any more
  * @param sites those that it waits for, which are all but the retired. Null from a server of an earlier release
  */
 public record Move(
@@ -30,6 +32,8 @@ public record Move(
         boolean hold,
         boolean released,
         String retain,
+        String collect,
+        boolean erased,
         String batch,
         String orderedBy,
         String orderedIn,

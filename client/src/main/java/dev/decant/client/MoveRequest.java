@@ -8,21 +8,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retain how long the old copy is kept for a rollback
  * @param hold whether to stop at {@code consistent} until promoted by hand
+ * @param collect the age beyond which deletion markers are dropped. With it, the table may keep its shape
  */
 public record MoveRequest(
-        String placement,
+        @Nullable String placement,
         @Nullable Integer shards,
         @Nullable Duration retain,
-        boolean hold) {
+        boolean hold,
+        @Nullable Duration collect) {
+    public MoveRequest(@Nullable String placement, @Nullable Integer shards, @Nullable Duration retain, boolean hold) {
+        this(placement, shards, retain, hold, null);
+    }
+
     public static MoveRequest to(String placement, @Nullable Integer shards) {
         return new MoveRequest(placement, shards, null, false);
     }
 
+    /** For a move that only {@linkplain #collecting collects}. */
+    public static MoveRequest inPlace() {
+        return new MoveRequest(null, null, null, false);
+    }
+
     public MoveRequest retaining(Duration retain) {
-        return new MoveRequest(placement, shards, retain, hold);
+        return new MoveRequest(placement, shards, retain, hold, collect);
     }
 
     public MoveRequest held() {
-        return new MoveRequest(placement, shards, retain, true);
+        return new MoveRequest(placement, shards, retain, true, collect);
+    }
+
+    public MoveRequest collecting(Duration age) {
+        return new MoveRequest(placement, shards, retain, hold, age);
     }
 }

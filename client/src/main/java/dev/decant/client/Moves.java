@@ -67,12 +67,18 @@ public final class Moves {
 
     private static Request order(Table table, MoveRequest move) {
         record Order(
-                String placement,
+                @Nullable String placement,
                 @Nullable Integer shards,
                 @Nullable String retain,
-                boolean hold) {}
+                boolean hold,
+                @Nullable String collect) {}
         return Request.post("tables", table.name(), "moves")
                 .query("tableId", table.id())
-                .body(new Order(move.placement(), move.shards(), Request.spell(move.retain()), move.hold()));
+                .body(new Order(
+                        move.placement(),
+                        move.shards(),
+                        Request.spell(move.retain()),
+                        move.hold(),
+                        Request.spell(move.collect())));
     }
 }

@@ -117,6 +117,22 @@ public enum Safeguard {
     LATE_CARRY,
     /** A live shard that a site lacks is copied from another site. {@code LostShards} */
     FAR_FILL,
+    /** Once a table collects markers, it takes no plain write at or below their floor. {@code Documents} */
+    REFUSE_BELOW_FLOOR,
+    /** A key that has lost its marker is created above that floor. {@code Round} */
+    CREATE_ABOVE_FLOOR,
+    /** A marker stays if it was logged after the sites took their baselines, whatever its version. {@code SettledMarkers} */
+    KEEP_LATE_MARKERS,
+    /** Before markers are left out, every round that may have missed one is finished. {@code MarkerCollection} */
+    FINISH_BEFORE_COLLECTING,
+    /** And every older copy that may be live again is given them. {@code MarkerCollection} */
+    OLD_COPIES_GET_MARKERS,
+    /** A replica that carries for itself alone adds no key with a row from below the floor. {@code Handover} */
+    LATE_CARRY_REVIVES_NOTHING,
+    /** Nor does a feed, from a copy that is not live. {@code Documents} */
+    FEED_REVIVES_NOTHING,
+    /** A feed reports a deletion's entry even if its marker has been collected. {@code ChangeReader} */
+    FEED_REPORTS_COLLECTED,
     /** A mirroring order's target stays live under a higher order, as it may have been promoted. {@code TableIncarnation} */
     KEEP_SUPERSEDED_LIVE,
     /** A read that names a version answers only once its row covers that. {@code AwaitedRead} */

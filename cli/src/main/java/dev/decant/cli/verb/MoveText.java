@@ -17,7 +17,7 @@ final class MoveText {
     }
 
     static String state(Move move) {
-        return move.state() + (move.paused() ? " (paused)" : "");
+        return move.state() + (move.paused() ? " (paused)" : "") + (move.erased() ? ", erased" : "");
     }
 
     private static @Nullable String holdUp(Move move) {
@@ -42,6 +42,7 @@ final class MoveText {
                         "%s by %s in %s, at %s"
                                 .formatted(move.kind(), move.orderedBy(), move.orderedIn(), move.orderedAt()))
                 .field("batch", move.batch())
+                .field("collect", move.collect())
                 .row("state", state(move))
                 .row(
                         "progress",

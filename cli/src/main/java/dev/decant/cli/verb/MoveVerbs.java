@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
                 Examples:
                   decant move start reviews --placement cold --shards 256 --wait
                   decant move start reviews --shards 64 --hold
-                  decant move promote reviews
+                  decant move start reviews --collect 7d --retain 0s
+          decant move promote reviews
                   decant move watch reviews --until purged --timeout 10m
                   decant move rollback reviews""")
 public final class MoveVerbs {
@@ -59,20 +60,25 @@ public final class MoveVerbs {
             // on to look at the copy first. Not measured; journal 0005.
             @Option(names = "--hold", description = "Stop at 'consistent' until promoted by hand.") boolean hold,
             @Option(
+                            names = "--collect",
+                            paramLabel = "AGE",
+                            description = "Drop the markers of older deletions, and erase their keys.")
+                    Duration collect,
+            @Option(
                             names = "--idempotency-key",
                             paramLabel = "KEY",
                             description = "Commands with the same key start one move.")
                     String key,
             @Mixin ProgressWatcher.IfAsked watch,
             @Mixin ChangeSession change) {
-        if (placement == null && shards == null) {
+        if (placement == null && shards == null && collect == null) {
             throw ExitCode.USAGE.because("give --placement, --shards or both");
         }
         if (change.isDryRun()) {
-            change.show(rehearse(change, table, placement, shards), BatchText::preview);
+            change.show(rehearse(change, table, placement, shards, collect), BatchText::preview);
             return;
         }
-        var request = new MoveRequest(placement, shards, retain, hold);
+        var request = new MoveRequest(placement, shards, retain, hold, collect);
         Move move = change.client()
                 .moves()
                 .start(table, request, key == null ? UUID.randomUUID().toString() : key)
@@ -94,9 +100,12 @@ public final class MoveVerbs {
                             defaultValue = "promoted",
                             description = "${COMPLETION-CANDIDATES}.")
                     State goal,
+            @Option(names = "--erased", description = "Watch a move that collects until it is erased.") boolean erased,
             @Mixin ProgressWatcher watch,
             @Mixin CommandSession session) {
-        session.show(follow(session, watch, which.find(session), goal), MoveText::details);
+        Move move = which.find(session);
+        session.show(
+                erased ? followErasure(session, watch, move) : follow(session, watch, move, goal), MoveText::details);
     }
 
     @Command(aliases = "ls", description = "List the moves of all tables.")
@@ -194,19 +203,22 @@ public final class MoveVerbs {
     }
 
     /** The server checks it as a plan of one line. A plan may leave a table where it is, but a move may not. */
-    private static Preview rehearse(CommandSession session, String table, String placement, Integer shards) {
-        String plan = "%s%s%s"
+    private static Preview rehearse(
+            CommandSession session, String table, String placement, Integer shards, Duration collect) {
+        String plan = "%s%s%s%s"
                 .formatted(
                         table,
                         placement == null ? "" : " placement=" + placement,
-                        shards == null ? "" : " shards=" + shards);
+                        shards == null ? "" : " shards=" + shards,
+                        collect == null ? "" : " collect=" + collect.toMillis() + "ms");
         try {
             // Under a name of its own, or it would be taken for an earlier batch of the same line.
             Preview preview = session.client()
                     .batches()
                     .preview("batch " + UUID.randomUUID() + "\n" + plan)
                     .execute();
-            if (preview.moves().stream().allMatch(move -> move.from().equals(move.to()))) {
+            if (collect == null
+                    && preview.moves().stream().allMatch(move -> move.from().equals(move.to()))) {
                 throw ExitCode.REFUSED.because(table + " has that placement and shard count already");
             }
             return preview;
@@ -232,6 +244,15 @@ public final class MoveVerbs {
                     "a later move or a cancel took over. See: decant move status " + move.table());
         }
         return last;
+    }
+
+    /** A later move does not end that, so only the timeout does. */
+    private static Move followErasure(CommandSession session, ProgressWatcher watch, Move move) {
+        if (move.collect() == null) {
+            throw ExitCode.REFUSED.because("move " + move.id() + " does not collect, so it erases nothing");
+        }
+        return watch.until(
+                session.terminal(), moves(session).get(move.table(), move.id()), Move::erased, MoveText::reading);
     }
 
     /** A script that goes on to switch the old ring off must not be told "promoted" while a site still reads it. */

@@ -6,6 +6,7 @@ import dev.decant.lab.faults.scenario.CrashScenarios;
 import dev.decant.lab.faults.scenario.CredentialChange;
 import dev.decant.lab.faults.scenario.DestinationScenarios;
 import dev.decant.lab.faults.scenario.DiskScenarios;
+import dev.decant.lab.faults.scenario.Erasure;
 import dev.decant.lab.faults.scenario.GhostPromotion;
 import dev.decant.lab.faults.scenario.GivenUpNode;
 import dev.decant.lab.faults.scenario.GrowingRing;
@@ -66,6 +67,7 @@ public enum Scenario {
     SOME_SITES(ScenarioClusterShape.SITES, SomeSites::run),
     ADD_SITE(ScenarioClusterShape.SITES, SiteAddition::run),
     ROUNDS(ScenarioClusterShape.REPLICAS, RoundsUnderFaults::run),
+    ERASURE(ScenarioClusterShape.REPLICAS, Erasure::run),
     GROWING_RING(ScenarioClusterShape.RACKS, GrowingRing::run),
     NEW_MACHINES(ScenarioClusterShape.RACKS, NewMachines::run),
     GIVEN_UP_NODE(ScenarioClusterShape.RACKS, GivenUpNode::run),

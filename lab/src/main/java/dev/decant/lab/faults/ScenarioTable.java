@@ -39,6 +39,10 @@ public final class ScenarioTable {
         return order("a move", () -> moves.start(site, placement, shards, retain, hold));
     }
 
+    public Move collect(String placement, String age, boolean hold) {
+        return order("a collection", () -> moves.collect(site, placement, age, hold));
+    }
+
     public Move cancel(Move move) {
         return order("a cancel", () -> moves.order(site, move, "cancel"));
     }

@@ -14,12 +14,13 @@ public record Move(
         String from,
         String to,
         int shards,
-        List<String> confirmations) {
+        List<String> confirmations,
+        boolean erased) {
 
     public static final List<String> STATES = List.of(
             "queued", "created", "mirroring", "copied", "consistent", "promoted", "expired", "dropped", "purged");
 
-    static final Move NONE = new Move("", "", "", false, "", "", "", 0, List.of());
+    static final Move NONE = new Move("", "", "", false, "", "", "", 0, List.of(), false);
 
     static Move of(JsonNode move) {
         List<String> confirmations = new ArrayList<>();
@@ -35,7 +36,8 @@ public record Move(
                 move.at("/from/id").asText(),
                 move.at("/to/id").asText(),
                 move.at("/to/shards").asInt(),
-                confirmations);
+                confirmations,
+                move.path("erased").asBoolean());
     }
 
     public boolean reached(String wanted) {

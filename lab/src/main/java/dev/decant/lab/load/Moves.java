@@ -44,6 +44,17 @@ public final class Moves {
         return post(site, "/moves", body.toString());
     }
 
+    /** It keeps the shards, and the old copy for no time. */
+    public Optional<Move> collect(SiteConnections site, String placement, String age, boolean hold) {
+        ObjectNode body = HttpAnswer.JSON
+                .createObjectNode()
+                .put("placement", placement)
+                .put("collect", age)
+                .put("retain", "0s")
+                .put("hold", hold);
+        return post(site, "/moves", body.toString());
+    }
+
     /** @param verb cancel, promote, pause or resume */
     public Optional<Move> order(SiteConnections site, Move move, String verb) {
         return post(site, "/moves/" + move.id() + "/" + verb, "");

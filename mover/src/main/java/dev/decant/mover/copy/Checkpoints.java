@@ -93,7 +93,7 @@ public final class Checkpoints {
         return MetadataReads.all(ports, partitionOf(move), settings.limits().partitionPageLines())
                 .thenApply(rows -> new Prefill(
                         those(rows, key -> key.startsWith(Step.CREATED + "/")),
-                        those(rows, key -> key.contains("/" + RangePass.Kind.SWEEP.name() + "/"))));
+                        those(rows, key -> key.contains(RangePass.Kind.SWEEP.name() + "/"))));
     }
 
     private static List<Checkpoint> those(List<MetadataRow> rows, Predicate<String> withKey) {

@@ -22,6 +22,7 @@ import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.MarkReader.Mark;
+import dev.decant.store.transfer.Sieve;
 import dev.decant.store.transfer.TransferCalls;
 import dev.decant.store.transfer.TransferCalls.Carry;
 import dev.decant.store.transfer.TransferCalls.Outcome;
@@ -66,7 +67,13 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
     CompletableFuture<CopyTotals> fill(MoveTask task, Storage from, Storage to) {
         String move = task.order().moveId();
         RangePass load = new RangePass(
-                task.table(), move, Step.CREATED.toString(), RangePass.Kind.LOAD, from, to, HashRange.ALL);
+                task.table(),
+                move,
+                Step.CREATED.toString(),
+                task.order().collects() ? RangePass.Kind.COLLECTING_LOAD : RangePass.Kind.LOAD,
+                from,
+                to,
+                HashRange.ALL);
         return owners.record(to, Owner.of(task))
                 .thenCompose(recorded -> loadAndVerify(load, task::isWanted))
                 // The checkpoints may speak of disks that are gone.
@@ -77,6 +84,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                                 .ofUnsealed(replicas.site(), shard)
                                                 .thenCompose(answered -> fillAgain(
                                                         "again-",
+                                                        load.kind(),
                                                         task.table(),
                                                         move,
                                                         from,
@@ -87,9 +95,16 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
     }
 
     CompletableFuture<Void> fillAgain(
-            String why, String table, String job, Storage from, Storage to, Shard shard, BooleanSupplier wanted) {
+            String why,
+            RangePass.Kind kind,
+            String table,
+            String job,
+            Storage from,
+            Storage to,
+            Shard shard,
+            BooleanSupplier wanted) {
         String label = why + Long.toHexString(replicas.store().loop().random().nextLong());
-        RangePass load = new RangePass(table, job, label, RangePass.Kind.LOAD, from, to, shard.range());
+        RangePass load = new RangePass(table, job, label, kind, from, to, shard.range());
         replicas.store()
                 .events()
                 .record(Event.FILL_REPEATED, load.subject(), "group " + Group.nameOf(shard.group()) + " of " + to);
@@ -101,7 +116,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 load.table(),
                 load.job(),
                 "verify-" + load.label(),
-                RangePass.Kind.SWEEP,
+                load.kind().collects() ? RangePass.Kind.COLLECTING_SWEEP : RangePass.Kind.SWEEP,
                 load.from(),
                 load.to(),
                 load.range());
@@ -115,7 +130,12 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     /** Gives the keeper's quorum all that the source's had at the call. */
     CompletableFuture<Outcome> carry(
-            Storage from, Storage keeper, WorkPriority priority, long bytesPerSecond, BooleanSupplier wanted) {
+            Storage from,
+            Storage keeper,
+            MarkerBaselines.Sieves sieves,
+            WorkPriority priority,
+            long bytesPerSecond,
+            BooleanSupplier wanted) {
         Outcome[] total = {Outcome.DONE};
         long rateOfEach = bytesPerSecond == Pacer.UNLIMITED
                 ? 0
@@ -124,19 +144,22 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
         return forEachShard(
                         from,
                         shard -> carry(
-                                        new Carry(shard, keepersOf(shard, keeper), true, priority, rateOfEach),
+                                        new Carry(shard, keepersOf(shard, keeper), true, priority, rateOfEach)
+                                                .through(sieves.of(shard)),
                                         keeper,
+                                        sieves.termsOf(shard),
                                         wanted)
                                 .thenAccept(carried -> total[0] = total[0].then(carried)))
                 .thenApply(carried -> total[0]);
     }
 
     /** The reader may be in another site, which uses other replicas of the keeper than this one does. */
-    private CompletableFuture<Outcome> carry(Carry carry, Storage keeper, BooleanSupplier wanted) {
+    private CompletableFuture<Outcome> carry(Carry carry, Storage keeper, List<Long> terms, BooleanSupplier wanted) {
         return replicas.hostOf(keeper, replicas.site())
                 .thenCompose(host -> replicas.atReader(
                         carry.from(),
                         carry.from().hashCode(),
+                        terms,
                         TransferCalls.CARRY,
                         Safeguard.CARRY_TO_OWN_HOST.holds() ? carry.into(host) : carry,
                         wanted));
@@ -161,6 +184,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                                 new Carry(
                                                         shard, keepersOf(shard, source), true, WorkPriority.REPAIR, 0),
                                                 source,
+                                                List.of(),
                                                 wanted)
                                         .thenAccept(carried -> {})
                                 : Async.done()));
@@ -202,16 +226,24 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                         shard -> replicas.answering(site, shard)
                                 .thenCompose(answers -> Async.map(
                                         answers,
-                                        it -> carryLate(it.from(), shard, table, keeper.orElseThrow(), site)))));
+                                        it -> carryLate(
+                                                it.from(),
+                                                shard,
+                                                table,
+                                                keeper.orElseThrow(),
+                                                incarnation.markerFloor(),
+                                                site)))));
     }
 
     /** Gives the keeper's quorum all that one replica has of a copy which no client reads. */
-    CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper) {
-        return carryLate(holder, shard, table, keeper, holder.site());
+    CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, long markerFloor) {
+        return carryLate(holder, shard, table, keeper, markerFloor, holder.site());
     }
 
-    private CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, String site) {
-        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0);
+    private CompletableFuture<Void> carryLate(
+            Holder holder, Shard shard, String table, Storage keeper, long markerFloor, String site) {
+        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0)
+                .through(Sieve.at(markerFloor));
         return replicas.isGone(keeper)
                 .thenCompose(isGone -> isGone
                         ? CompletableFuture.completedFuture(Outcome.DONE)
@@ -233,7 +265,8 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
      *
      * @param keeper absent for a deleted table
      */
-    CompletableFuture<Void> purge(Owner owner, Storage storage, Optional<Storage> keeper, BooleanSupplier wanted) {
+    CompletableFuture<Void> purge(
+            Owner owner, Storage storage, Optional<Storage> keeper, long markerFloor, BooleanSupplier wanted) {
         return owners.record(storage, owner)
                 .thenCompose(recorded -> replicas.isHere(storage))
                 .thenCompose(isHere -> !isHere
@@ -241,13 +274,14 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                         : forEachShard(
                                 storage,
                                 shard -> replicas.answering(replicas.site(), shard)
-                                        .thenCompose(answers ->
-                                                Async.map(answers, it -> purge(it.from(), shard, keeper, wanted)))));
+                                        .thenCompose(answers -> Async.map(
+                                                answers, it -> purge(it.from(), shard, keeper, markerFloor, wanted)))));
     }
 
-    CompletableFuture<Outcome> purge(Holder holder, Shard shard, Optional<Storage> keeper, BooleanSupplier wanted) {
+    CompletableFuture<Outcome> purge(
+            Holder holder, Shard shard, Optional<Storage> keeper, long markerFloor, BooleanSupplier wanted) {
         List<Shard> keepers = keeper.map(it -> keepersOf(shard, it)).orElse(List.of());
-        Carry carry = new Carry(shard, keepers, false, WorkPriority.COMPACTION, 0);
+        Carry carry = new Carry(shard, keepers, false, WorkPriority.COMPACTION, 0).through(Sieve.at(markerFloor));
         return keeper.map(it -> replicas.hostOf(it, holder.site()).thenApply(carry::into))
                 .orElse(CompletableFuture.completedFuture(carry))
                 .thenCompose(order -> replicas.errands().run(holder, TransferCalls.PURGE, order, wanted));

@@ -48,18 +48,25 @@ public final class FillChunks {
 
             @Override
             public boolean copies() {
-                return pass.kind() == RangePass.Kind.LOAD;
+                return pass.kind().loads();
             }
 
             @Override
             public CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority) {
-                return send(pass, copies(), rest, reach, priority);
+                return replicas.baselines()
+                        .of(pass)
+                        .thenCompose(sieves -> send(pass, sieves, copies(), rest, reach, priority));
             }
         };
     }
 
     private CompletableFuture<Chunk> send(
-            RangePass pass, boolean loads, HashRange rest, long reach, WorkPriority priority) {
+            RangePass pass,
+            MarkerBaselines.Sieves sieves,
+            boolean loads,
+            HashRange rest,
+            long reach,
+            WorkPriority priority) {
         Shard from = Shard.of(pass.from(), rest.from());
         Shard to = Shard.of(pass.to(), rest.from());
         HashRange range = rest.within(from.range()).within(to.range());
@@ -77,9 +84,17 @@ public final class FillChunks {
                                 new Receivers(to, holders, group.quorum(), 0, replicas.silentAmong(holders, to))))
                 .thenCombine(
                         baseline,
-                        (receivers, stable) ->
-                                new Send(from, receivers, range, reach, stable, true, pace, chunkOf(pass, range)))
-                .thenCompose(send -> order(send, turn))
+                        (receivers, stable) -> new Send(
+                                from,
+                                receivers,
+                                range,
+                                reach,
+                                stable,
+                                true,
+                                pace,
+                                sieves.of(from),
+                                chunkOf(pass, range)))
+                .thenCompose(send -> order(send, turn, sieves.termsOf(from)))
                 .thenApply(sent -> new Chunk(sent.end(), sent.rows(), sent.bytes()));
     }
 
@@ -89,9 +104,9 @@ public final class FillChunks {
         return Key.digest(name.getBytes(UTF_8));
     }
 
-    private CompletableFuture<TransferCalls.Outcome> order(Send send, int turn) {
+    private CompletableFuture<TransferCalls.Outcome> order(Send send, int turn, List<Long> terms) {
         CompletableFuture<TransferCalls.Outcome> sent =
-                replicas.atReader(send.from(), turn, TransferCalls.SEND, send, () -> true);
+                replicas.atReader(send.from(), turn, terms, TransferCalls.SEND, send, () -> true);
         replicas.store().loop().after(settings.limits().heartbeat(), () -> {
             if (!sent.isDone()) {
                 replicas.probe(send.to().holders(), send.to().shard());

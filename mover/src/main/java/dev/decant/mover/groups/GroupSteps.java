@@ -48,6 +48,7 @@ public final class GroupSteps implements StepWork {
     private final LostShards lost;
     private final Pacer moves;
     private final Pacer handovers;
+    private final MarkerCollection collection;
 
     public GroupSteps(
             Ports ports,
@@ -64,12 +65,18 @@ public final class GroupSteps implements StepWork {
         this.lost = lost;
         this.moves = moves;
         this.handovers = handovers;
+        this.collection = new MarkerCollection(ports, settings, copies, barriers, lost);
     }
 
     @Override
     public CompletableFuture<CopyTotals> perform(MoveTask task, Step step, TableIncarnation incarnation) {
         if (step == Step.CREATED && task.order().target().isPresent()) {
-            return prefill(task, incarnation);
+            return task.order().collects()
+                    ? collection.prepare(task, incarnation).thenCompose(prepared -> {
+                        task.mayWaitFor(() -> obstacle(step));
+                        return prefill(task, incarnation);
+                    })
+                    : prefill(task, incarnation);
         }
         CompletableFuture<Void> work =
                 switch (step) {
@@ -318,7 +325,11 @@ public final class GroupSteps implements StepWork {
         return pacer.run(Pacer.Lane.SMALL, 0, priority -> {
                     Errands.requireWanted(task::isWanted);
                     began[0] = ports.loop().nanos();
-                    return copies.carry(source, target, priority, pacer.mostBytesAtOnce(), task::isWanted)
+                    return copies.replicas()
+                            .baselines()
+                            .of(task.order())
+                            .thenCompose(sieves -> copies.carry(
+                                    source, target, sieves, priority, pacer.mostBytesAtOnce(), task::isWanted))
                             .thenApply(carried -> {
                                 if (carried.rows() > 0) {
                                     ports.events()
@@ -354,7 +365,8 @@ public final class GroupSteps implements StepWork {
                         retired,
                         settings.limits().copiesAtOnce(),
                         storage -> moves.awaitRelease()
-                                .thenCompose(released -> copies.purge(owner, storage, keeper, task::isWanted))
+                                .thenCompose(released ->
+                                        copies.purge(owner, storage, keeper, incarnation.markerFloor(), task::isWanted))
                                 .thenRun(() -> ports.events()
                                         .record(Event.STORAGE_PURGED, task.subject(), storage.toString()))));
     }

@@ -295,7 +295,7 @@ public final class GroupTidier {
         }
         return copies.owners().hasEnded(owner).thenCompose(hasEnded -> {
             if (hasEnded) {
-                return purge(holder, held, Optional.empty());
+                return purge(holder, held, Optional.empty(), 0);
             }
             return readable.map(it -> attend(holder, held, owner.table(), it))
                     .orElseGet(() -> CompletableFuture.completedFuture(false));
@@ -314,7 +314,10 @@ public final class GroupTidier {
                     .filter(it -> !it.id().equals(id) && hasLostSite(incarnation))
                     .toList();
             // A row may reach a source between the last carry and the switch.
-            return Async.forEach(others, 1, it -> copies.carryLate(holder, held.shard(), table, it))
+            return Async.forEach(
+                            others,
+                            1,
+                            it -> copies.carryLate(holder, held.shard(), table, it, incarnation.markerFloor()))
                     .thenApply(carried -> live.size() == 1);
         }
         boolean isPurged =
@@ -324,9 +327,10 @@ public final class GroupTidier {
                 || (isPurged && held.table().isEmpty());
         return (isMirror || !Safeguard.LATE_CARRY.holds()
                         ? Async.done()
-                        : copies.carryLate(holder, held.shard(), table, keeper.get()))
-                .thenCompose(
-                        carried -> isPurged ? purge(holder, held, keeper) : CompletableFuture.completedFuture(true));
+                        : copies.carryLate(holder, held.shard(), table, keeper.get(), incarnation.markerFloor()))
+                .thenCompose(carried -> isPurged
+                        ? purge(holder, held, keeper, incarnation.markerFloor())
+                        : CompletableFuture.completedFuture(true));
     }
 
     /** Whether a retired site took part in any of the orders. */
@@ -337,10 +341,10 @@ public final class GroupTidier {
     }
 
     /** Only begins it. */
-    private CompletableFuture<Boolean> purge(Holder holder, Held held, Optional<Storage> keeper) {
+    private CompletableFuture<Boolean> purge(Holder holder, Held held, Optional<Storage> keeper, long markerFloor) {
         Purge purge = new Purge(holder.id(), held.shard());
         if (purging.add(purge)) {
-            purges.pass(() -> copies.purge(holder, held.shard(), keeper, () -> true))
+            purges.pass(() -> copies.purge(holder, held.shard(), keeper, markerFloor, () -> true))
                     .whenComplete((purged, failure) -> {
                         purging.remove(purge);
                         if (failure == null) {

@@ -7,6 +7,7 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -214,6 +215,7 @@ public final class LostShards {
                     }
                     return copies.fillAgain(
                             Copies.AFTER_LOSS,
+                            RangePass.Kind.LOAD,
                             table,
                             incarnation.top().order().moveId(),
                             others.get(whole.indexOf(true)),

@@ -32,6 +32,7 @@ public final class Replicas {
     private final StoreClient store;
     private final MarkReader marks;
     private final Errands errands;
+    private final MarkerBaselines baselines;
 
     /** When each node last did not answer, and when each replica last failed an errand. */
     private final Map<String, Long> silentAt = new HashMap<>();
@@ -43,6 +44,7 @@ public final class Replicas {
     public Replicas(StoreClient store) {
         this.store = store;
         this.marks = new MarkReader(store.quorums(), store.limits());
+        this.baselines = new MarkerBaselines(store);
         this.errands = new Errands(store.quorums().peers(), store.limits());
     }
 
@@ -52,6 +54,10 @@ public final class Replicas {
 
     public MarkReader marks() {
         return marks;
+    }
+
+    MarkerBaselines baselines() {
+        return baselines;
     }
 
     Errands errands() {
@@ -96,9 +102,33 @@ public final class Replicas {
      * Has one of the replicas that serve the shard to this site do the errand.
      *
      * @param turn different turns prefer different replicas
+     * @param terms the replicas that have one of these go before all others
      */
     <Q extends Record> CompletableFuture<Outcome> atReader(
-            Shard shard, int turn, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
+            Shard shard, int turn, List<Long> terms, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
+        if (terms.isEmpty()) {
+            return atFirstOf(List.of(), shard, turn, call, request, wanted);
+        }
+        return answering(site(), shard)
+                .thenCompose(answers -> atFirstOf(
+                        answers.stream()
+                                .filter(it -> terms.contains(it.voice().term().tie()))
+                                .map(it -> it.from().id())
+                                .toList(),
+                        shard,
+                        turn,
+                        call,
+                        request,
+                        wanted));
+    }
+
+    private <Q extends Record> CompletableFuture<Outcome> atFirstOf(
+            List<ReplicaId> preferred,
+            Shard shard,
+            int turn,
+            Call<Q, Outcome> call,
+            Q request,
+            BooleanSupplier wanted) {
         return group(shard.group())
                 .thenCompose(group -> usedBy(site(), group))
                 .thenCompose(holders -> {
@@ -107,6 +137,7 @@ public final class Replicas {
                     long now = store.loop().nanos();
                     forgetOld(now);
                     holders.sort(Comparator.comparing(this::isSilent)
+                            .thenComparing(it -> !preferred.contains(it.id()))
                             .thenComparingLong(it ->
                                     failedAt.containsKey(it.id()) ? failedAt.get(it.id()) - now : Long.MIN_VALUE));
                     return firstThatServes(holders, shard);

@@ -4,6 +4,7 @@ import dev.decant.operations.plan.MovePlan;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
 
 /**
  * One line of a batch, and how far it has come.
@@ -50,8 +51,11 @@ record BatchItem(MovePlan.Move move, long bytes, Stage stage, String detail) {
     /** By table, and not by line: a plan that is applied again may have other comments, and must meet its own items. */
     MetadataRow toRow() {
         RecordCodec.Out out = move.write(RecordCodec.out()).number(bytes).text(detail);
-        return new MetadataRow(
-                move.table().name(), stage.code(), (move.runs().isEmpty() ? out : out.runs(move.runs())).seal());
+        if (!move.runs().isEmpty() || move.collect().isPresent()) {
+            out.runs(move.runs());
+        }
+        move.collect().ifPresent(age -> out.number(age.toMillis()));
+        return new MetadataRow(move.table().name(), stage.code(), out.seal());
     }
 
     static BatchItem of(MetadataRow line) {
@@ -59,8 +63,12 @@ record BatchItem(MovePlan.Move move, long bytes, Stage stage, String detail) {
             MovePlan.Move move = MovePlan.Move.read(in);
             long bytes = in.number();
             String detail = in.text();
+            MovePlan.Move seated = in.hasMore() ? move.withRuns(in.runs()) : move;
             return new BatchItem(
-                    in.hasMore() ? move.withRuns(in.runs()) : move, bytes, Coded.of(Stage.class, line.stamp()), detail);
+                    in.hasMore() ? seated.collecting(Duration.ofMillis(in.number())) : seated,
+                    bytes,
+                    Coded.of(Stage.class, line.stamp()),
+                    detail);
         });
     }
 }

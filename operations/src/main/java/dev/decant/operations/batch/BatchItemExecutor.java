@@ -70,7 +70,7 @@ final class BatchItemExecutor {
         return new MoveRequest(
                 line.placement(),
                 line.shards(),
-                new Order.Terms(line.retain(), line.hold(), line.priority(), header.name()),
+                new Order.Terms(line.retain(), line.hold(), line.priority(), header.name(), line.collect()),
                 Optional.of("batch " + header.name() + " " + header.digest()),
                 line.runs());
     }

@@ -61,7 +61,8 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
             return object(
                     move, "table " + move.table().name() + " is moving already; wait for that move, or cancel it");
         }
-        boolean isThere = from.hasShape(placement, shards)
+        boolean isThere = move.collect().isEmpty()
+                && from.hasShape(placement, shards)
                 && (move.runs().isEmpty() || move.runs().equals(from.runs()));
         return checkGroups(move, placement, sizer)
                 .thenCompose(checked -> isThere ? CompletableFuture.completedFuture(0L) : sizer.size(from))

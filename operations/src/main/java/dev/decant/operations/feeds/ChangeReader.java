@@ -145,7 +145,10 @@ final class ChangeReader {
                         .filter(head -> rowOf(shard, head.key())
                                 .filter(it -> it.head().covers(head))
                                 .isEmpty()));
-                return fetch(table, shard, Safeguard.FEED_FETCHES_LOGGED_ROW.holds() ? lacking : List.of());
+                return fetch(table, shard, Safeguard.FEED_FETCHES_LOGGED_ROW.holds() ? lacking : List.of())
+                        .thenCompose(isWhole -> isWhole
+                                ? standIn(table, shard, heads).thenApply(done -> true)
+                                : completedFuture(false));
             });
         }
 
@@ -164,11 +167,37 @@ final class ChangeReader {
                                         .filter(it -> it.covers(row))
                                         .isEmpty())
                         .toList();
-                return (news.isEmpty() ? Async.done() : documents.carry(table, news)).thenApply(carried -> {
-                    news.forEach(row -> keep(table, shard, row));
-                    return page.next().isEmpty();
-                });
+                return (news.isEmpty() ? completedFuture(news) : documents.carry(table, shard.storage(), news))
+                        .thenApply(carried -> {
+                            carried.forEach(row -> keep(table, shard, row));
+                            return page.next().isEmpty();
+                        });
             });
+        }
+
+        /** For the deletions whose markers have been collected. The entry of a conditional one does not tell its whole version. */
+        CompletableFuture<Void> standIn(TableRef table, Shard shard, List<RowHead> heads) {
+            List<RowHead> gone = heads.stream()
+                    .filter(it -> it.deleted()
+                            && it.version().micros() > 0
+                            && rowOf(shard, it.key()).filter(Row::isWritten).isEmpty())
+                    .toList();
+            if (gone.isEmpty() || !Safeguard.FEED_REPORTS_COLLECTED.holds()) {
+                return Async.done();
+            }
+            return documents
+                    .views()
+                    .hold(table)
+                    .thenAccept(held -> gone.forEach(head -> {
+                        Row plain = Row.deletion(head.key(), head.version());
+                        held.view()
+                                .markers()
+                                .standIn(head.key(), head.version())
+                                .ifPresent(greatest -> keep(
+                                        table,
+                                        shard,
+                                        plain.head().fingerprint() == head.fingerprint() ? plain : greatest));
+                    }));
         }
 
         Optional<Row> rowOf(Shard shard, Key key) {

@@ -35,7 +35,7 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
 
     // Parsed, a line or a word takes a hundred times the bytes of a short one, so the size of the text is no bound.
     private static final int MOST_LINES = 100_000;
-    private static final int MOST_WORDS = 9;
+    private static final int MOST_WORDS = 10;
 
     /**
      * One line. What is absent stays as it is.
@@ -50,7 +50,8 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
             Duration retain,
             boolean hold,
             int priority,
-            List<Storage.Run> runs) {
+            List<Storage.Run> runs,
+            Optional<Duration> collect) {
         public Move(
                 int line,
                 TableRef table,
@@ -59,11 +60,15 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                 Duration retain,
                 boolean hold,
                 int priority) {
-            this(line, table, placement, shards, retain, hold, priority, List.of());
+            this(line, table, placement, shards, retain, hold, priority, List.of(), Optional.empty());
         }
 
         public Move withRuns(List<Storage.Run> chosen) {
-            return new Move(line, table, placement, shards, retain, hold, priority, chosen);
+            return new Move(line, table, placement, shards, retain, hold, priority, chosen, collect);
+        }
+
+        public Move collecting(Duration age) {
+            return new Move(line, table, placement, shards, retain, hold, priority, runs, Optional.of(age));
         }
 
         /** The same line, for this table alone and no later one of its name. */
@@ -76,10 +81,11 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                     retain,
                     hold,
                     priority,
-                    runs);
+                    runs,
+                    collect);
         }
 
-        /** Only for a line that is bound, and without its runs. */
+        /** Only for a line that is bound, and without its runs and its age to collect. */
         public RecordCodec.Out write(RecordCodec.Out out) {
             return out.number(line)
                     .text(table.name())
@@ -103,7 +109,7 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
         }
 
         private String canonical() {
-            return "%s %s %s %s %s %s%s\n"
+            return "%s %s %s %s %s %s%s%s\n"
                     .formatted(
                             table.incarnation().isEmpty() ? table.name() : table.name() + " " + table.id(),
                             placement.orElse("-"),
@@ -113,7 +119,8 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                             priority,
                             runs.stream()
                                     .map(it -> " " + it.firstShard() + ":" + it.group())
-                                    .collect(Collectors.joining()));
+                                    .collect(Collectors.joining()),
+                            collect.map(it -> " collect " + it.toMillis()).orElse(""));
         }
     }
 
@@ -178,17 +185,20 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
         Move move(String table, List<String> words) {
             require(table.matches(NAME), "a line begins with a table's name, which matches " + NAME);
             Map<String, String> terms = new HashMap<>();
-            Set<String> known =
-                    new HashSet<>(List.of("placement", "shards", "retain", "hold", "priority", "id", "groups"));
+            Set<String> known = new HashSet<>(
+                    List.of("placement", "shards", "retain", "hold", "priority", "id", "groups", "collect"));
             for (String word : words) {
                 String[] parts = word.split("=", 2);
                 require(
                         parts.length == 2 && known.remove(parts[0]),
-                        "after the table write placement=, shards=, groups=, retain=, hold=, priority= or id=, each at most once");
+                        "after the table write placement=, shards=, groups=, collect=, retain=, hold=, priority= or id=, each at most once");
                 terms.put(parts[0], parts[1]);
             }
             require(
-                    terms.containsKey("placement") || terms.containsKey("shards") || terms.containsKey("groups"),
+                    terms.containsKey("placement")
+                            || terms.containsKey("shards")
+                            || terms.containsKey("groups")
+                            || terms.containsKey("collect"),
                     "give placement=, shards= or both");
             // Lets an operator pick the moment of this table's switch. Off, since the move then never ends unattended.
             // Turn it on for a table that must be watched. Not measured; journal 0005.
@@ -212,7 +222,8 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                             .orElse(USUAL_RETAIN),
                     hold.equals("true"),
                     Integer.parseInt(priority),
-                    List.copyOf(runs));
+                    List.copyOf(runs),
+                    Optional.ofNullable(terms.get("collect")).map(Durations::parse));
         }
 
         /** Gives the number of shards. */

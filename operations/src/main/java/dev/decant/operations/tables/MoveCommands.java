@@ -14,8 +14,10 @@ import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
@@ -99,7 +101,25 @@ public final class MoveCommands {
     private CompletableFuture<MoveStatus> enqueue(TableFacts facts, Order move, List<Storage.Run> runs) {
         Storage made = move.target().orElseThrow();
         return (runs.isEmpty() ? sizer.seat(made, move.from()) : requireGroups(made.withRuns(runs)))
-                .thenCompose(seated -> place(facts, move.withTarget(seated), Step.QUEUED));
+                .thenCompose(seated -> withMarkerFloor(move.withTarget(seated)))
+                .thenCompose(whole -> place(facts, whole, Step.QUEUED));
+    }
+
+    /** By the time that a write would get, so that no single wrong clock collects young markers, or spares old ones. */
+    private CompletableFuture<Order> withMarkerFloor(Order move) {
+        Storage from = move.from().orElseThrow();
+        // An upgrade that is still copying the table knows nothing of floors.
+        return move.terms()
+                .collect()
+                .map(age -> ports.rows()
+                        .requireMerging(from)
+                        .thenCompose(upgraded -> ports.rows().latest(from, Key.of(move.moveId())))
+                        .thenApply(latest -> {
+                            long now = LatestVersion.time(
+                                    latest.clocks(), ports.loop().wallMicros());
+                            return move.withMarkerFloor(Math.max(1, now - Math.min(now / 1000, age.toMillis()) * 1000));
+                        }))
+                .orElseGet(() -> CompletableFuture.completedFuture(move));
     }
 
     /** The table may have gone to another placement since its plan was checked. */
@@ -301,7 +321,8 @@ public final class MoveCommands {
         if (!incarnation.top().reached(Step.PROMOTED)) {
             throw notPromoted(incarnation.top());
         }
-        if (primary.hasShape(placement, shards)
+        if (request.terms().collect().isEmpty()
+                && primary.hasShape(placement, shards)
                 && (request.runs().isEmpty() || request.runs().equals(primary.runs()))) {
             throw new RequestRefused(
                     RequestRefused.Kind.INVALID,

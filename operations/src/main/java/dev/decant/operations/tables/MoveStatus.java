@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param cancellable whether a cancel or rollback with an idempotency key would be taken
  * @param timeline when each site confirmed each step, by its own clock
  * @param sites those that it waits for, which are all but the retired
+ * @param erased whether it collects markers, and no node's files have their keys any more
  */
 public record MoveStatus(
         String table,
@@ -29,7 +30,8 @@ public record MoveStatus(
         Optional<String> waitingFor,
         Progress progress,
         List<Fact.Confirmed> timeline,
-        List<String> sites) {
+        List<String> sites,
+        boolean erased) {
     public static final String SUPERSEDED = "superseded";
 
     /**
@@ -41,6 +43,10 @@ public record MoveStatus(
 
     /** This move, waiting for what the other one does. */
     public MoveStatus waitingAs(MoveStatus other) {
+        return with(other.waitingFor, erased);
+    }
+
+    MoveStatus with(Optional<String> obstacle, boolean isErased) {
         return new MoveStatus(
                 table,
                 order,
@@ -51,10 +57,11 @@ public record MoveStatus(
                 released,
                 undoable,
                 cancellable,
-                other.waitingFor,
+                obstacle,
                 progress,
                 timeline,
-                sites);
+                sites,
+                isErased);
     }
 
     public String id() {

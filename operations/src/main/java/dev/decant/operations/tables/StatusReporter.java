@@ -1,5 +1,6 @@
 package dev.decant.operations.tables;
 
+import dev.decant.mover.catalog.CollectionBoard;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints;
 import dev.decant.mover.copy.Checkpoints.Prefill;
@@ -79,7 +80,19 @@ final class StatusReporter {
         CompletableFuture<Prefill> copying = move.step() == Step.CREATED
                 ? checkpoints.prefillOf(move.order().moveId()).exceptionally(failure -> Prefill.NONE)
                 : CompletableFuture.completedFuture(Prefill.NONE);
-        return noted.thenCombine(copying, (obstacles, passes) -> ofMove(facts, move, obstacles, passes));
+        return noted.thenCombine(copying, (obstacles, passes) -> ofMove(facts, move, obstacles, passes))
+                .thenCompose(this::withErasure);
+    }
+
+    private CompletableFuture<MoveStatus> withErasure(MoveStatus move) {
+        if (!move.order().collects() || !move.step().isAtLeast(Step.PROMOTED)) {
+            return CompletableFuture.completedFuture(move);
+        }
+        return new CollectionBoard(ports.metadata(), move.to().id())
+                .read()
+                .thenApply(board -> move.with(
+                        move.step() == Step.PURGED ? board.obstacle(settings.sites()) : move.waitingFor(),
+                        board.has(CollectionBoard.Stage.ERASED)));
     }
 
     /** From the facts alone. */
@@ -107,7 +120,8 @@ final class StatusReporter {
                 MoveProgress.of(
                         move, passes, settings.sitesOf(move.order().target().orElseThrow())),
                 move.confirmations(),
-                settings.sites());
+                settings.sites(),
+                false);
     }
 
     /** The storage that was primary before the order. Empty if the order is no move. */

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param spared the old copies that earlier orders still retain, and that this one therefore does not retire
  * @param versionFloor 0, or a timestamp that all new writes go above, as the table is restored with versions up to it.
  *     Every later order repeats it, since the creation is pruned
+ * @param markerFloor 0, or the timestamp up to which this order or an earlier one collects deletion markers. It is repeated too
  */
 public record Order(
         OrderRank rank,
@@ -25,7 +26,8 @@ public record Order(
         Terms terms,
         Origin origin,
         List<Spared> spared,
-        long versionFloor) {
+        long versionFloor,
+        long markerFloor) {
     private static final String CANCEL_BY_BATCH = "batch-cancel-";
 
     /** An old copy, and the order whose {@code retain} it is kept for. */
@@ -45,6 +47,18 @@ public record Order(
             Origin origin,
             List<Spared> spared) {
         this(rank, kind, from, target, terms, origin, spared, 0);
+    }
+
+    public Order(
+            OrderRank rank,
+            Kind kind,
+            Optional<Storage> from,
+            Optional<Storage> target,
+            Terms terms,
+            Origin origin,
+            List<Spared> spared,
+            long versionFloor) {
+        this(rank, kind, from, target, terms, origin, spared, versionFloor, 0);
     }
 
     /** Why the order was given. */
@@ -72,12 +86,17 @@ public record Order(
     }
 
     /**
-     * What the operator asked for. These only delay steps.
+     * What the operator asked for. All but the last only delay steps.
      *
      * @param priority the greater leaves the queue first
      * @param batch the batch that the order is part of, or empty
+     * @param collect the age beyond which the target gets no deletion marker
      */
-    public record Terms(Duration retain, boolean hold, int priority, String batch) {
+    public record Terms(Duration retain, boolean hold, int priority, String batch, Optional<Duration> collect) {
+        public Terms(Duration retain, boolean hold, int priority, String batch) {
+            this(retain, hold, priority, batch, Optional.empty());
+        }
+
         public static Terms retaining(Duration retain) {
             return new Terms(retain, false, 0, "");
         }
@@ -92,11 +111,20 @@ public record Order(
     public record Origin(String site, String by, long micros, String idempotencyKey) {}
 
     public Order withVersionFloor(long micros) {
-        return new Order(rank, kind, from, target, terms, origin, spared, micros);
+        return new Order(rank, kind, from, target, terms, origin, spared, micros, markerFloor);
+    }
+
+    /** It only raises the floor. */
+    public Order withMarkerFloor(long micros) {
+        return new Order(rank, kind, from, target, terms, origin, spared, versionFloor, Math.max(markerFloor, micros));
+    }
+
+    public boolean collects() {
+        return terms.collect.isPresent();
     }
 
     public Order withTarget(Storage other) {
-        return new Order(rank, kind, from, Optional.of(other), terms, origin, spared, versionFloor);
+        return new Order(rank, kind, from, Optional.of(other), terms, origin, spared, versionFloor, markerFloor);
     }
 
     public String moveId() {
@@ -146,11 +174,16 @@ public record Order(
                 .number(origin.micros)
                 .text(origin.idempotencyKey)
                 .list(spared, (each, it) -> each.storage(it.storage).text(it.by.key()));
+        if (markerFloor != 0) {
+            return out.number(versionFloor)
+                    .number(markerFloor)
+                    .optional(terms.collect, (to, age) -> to.number(age.toMillis()));
+        }
         return versionFloor == 0 ? out : out.number(versionFloor);
     }
 
     static Order read(OrderRank rank, RecordCodec.In in) {
-        return new Order(
+        Order plain = new Order(
                 rank,
                 in.code(Kind.class),
                 in.optional(RecordCodec.In::storage),
@@ -159,5 +192,13 @@ public record Order(
                 new Origin(in.text(), in.text(), in.number(), in.text()),
                 in.list(each -> new Spared(each.storage(), new OrderRank(each.text()))),
                 in.hasMore() ? in.number() : 0);
+        return in.hasMore()
+                ? plain.withMarkerFloor(in.number()).collecting(in.optional(it -> Duration.ofMillis(it.number())))
+                : plain;
+    }
+
+    private Order collecting(Optional<Duration> age) {
+        Terms all = new Terms(terms.retain, terms.hold, terms.priority, terms.batch, age);
+        return new Order(rank, kind, from, target, all, origin, spared, versionFloor, markerFloor);
     }
 }

@@ -12,8 +12,17 @@ import java.util.Optional;
  * @param live the primary first; empty while the table has no primary
  * @param versionFloor see {@link Order}
  */
-public record TableView(int incarnation, List<Storage> live, long versionFloor) {
+public record TableView(int incarnation, List<Storage> live, long versionFloor, MarkerFloors markers) {
     public static final TableView NONE = new TableView(0, List.of(), 0);
+
+    public TableView(int incarnation, List<Storage> live, long versionFloor) {
+        this(incarnation, live, versionFloor, MarkerFloors.NONE);
+    }
+
+    /** What every new timestamp goes above. */
+    public long floor() {
+        return Math.max(versionFloor, markers.refused());
+    }
 
     public Optional<Storage> primary() {
         return live.stream().findFirst();

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
 public final class Documents {
@@ -88,18 +89,39 @@ public final class Documents {
             TableRef table, Key key, DocumentVersion version, Duration wait, BooleanSupplier isWanted) {
         return new AwaitedRead(
                         ports.loop(),
-                        () -> guard.run(table, view -> serving(view).read(view.key(key))),
+                        () -> guard.run(
+                                table,
+                                view -> serving(view)
+                                        .read(view.key(key))
+                                        .thenApply(found -> found.filter(Row::isWritten)
+                                                .or(() -> collectedMarker(view, key, version)))),
                         version)
                 .within(wait, isWanted)
                 .thenApply(found -> found.filter(row -> !row.isDeletion()));
     }
 
+    /** Every site had all writes up to the floor before any marker was left out. So if such a write's key is absent, it was deleted. */
+    private static Optional<Row> collectedMarker(TableView view, Key key, DocumentVersion version) {
+        return view.markers().standIn(view.key(key), version.root());
+    }
+
     public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {
-        return reserve(table, key, 0).thenCompose(reservation -> put(reservation, document, () -> true));
+        return withFreshVersion(
+                () -> reserve(table, key, 0).thenCompose(reservation -> put(reservation, document, () -> true)));
     }
 
     public CompletableFuture<Version> delete(TableRef table, Key key) {
-        return reserve(table, key, 0).thenCompose(reservation -> delete(reservation, () -> true));
+        return withFreshVersion(
+                () -> reserve(table, key, 0).thenCompose(reservation -> delete(reservation, () -> true)));
+    }
+
+    /** For both halves of a write. If the markers' floor has passed its version between the two, nothing was sent, and it begins again. */
+    public static CompletableFuture<Version> withFreshVersion(Supplier<CompletableFuture<Version>> write) {
+        return write.get()
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof RequestRefused refusal
+                                && refusal.kind() == RequestRefused.Kind.GONE
+                        ? withFreshVersion(write)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /**
@@ -171,7 +193,7 @@ public final class Documents {
                         table,
                         view -> checkRestore(view, rowOf.apply(view.key(key)))
                                 .thenApply(it -> new Checked(TableRef.of(table.name(), view.incarnation()), it)))
-                .thenCompose(checked -> store(checked.table(), view -> checked.row(), () -> true));
+                .thenCompose(checked -> store(checked.table(), view -> checked.row(), () -> true, true));
     }
 
     /** For a feed: the rows of these keys, which ascend, with deletion markers. See {@link RowStore#readAll}. */
@@ -179,9 +201,16 @@ public final class Documents {
         return guard.run(table, view -> serving(view).readAll(keys, mostBytes));
     }
 
-    /** Gives the live storages rows that some replica of one of the table's copies has, as a late carry would. */
-    public CompletableFuture<?> carry(TableRef table, List<Row> rows) {
-        return guard.run(table, view -> serving(view).writeAll(rows));
+    /** Gives the live storages rows that some replica of one of the table's copies has, as a late carry would. Gives those that count. */
+    public CompletableFuture<List<Row>> carry(TableRef table, String fromStorage, List<Row> rows) {
+        // A live copy has every marker that could hide one of its own replicas' rows.
+        return guard.run(
+                table,
+                view -> serving(view)
+                        .adopt(
+                                rows,
+                                view.live().stream().anyMatch(it -> it.id().equals(fromStorage))
+                                        || !Safeguard.FEED_REVIVES_NOTHING.holds()));
     }
 
     /** The first documents with a prefix, in a table with ordered keys. It promises what a scan does. */
@@ -269,7 +298,7 @@ public final class Documents {
         return live.latest(key).thenCompose(latest -> {
             long present = Safeguard.VERSION_READ.holds() ? latest.micros() : 0;
             // A restore may yet bring any version up to the floor, from a clock that was ahead.
-            long below = Math.max(Math.max(present, afterMicros), view.versionFloor());
+            long below = Math.max(Math.max(present, afterMicros), view.floor());
             if (below >= Version.GREATEST_MICROS) {
                 throw new RequestRefused(
                         RequestRefused.Kind.CONFLICT,
@@ -317,6 +346,24 @@ public final class Documents {
     }
 
     private CompletableFuture<Version> store(TableRef table, Function<TableView, Row> rowIn, BooleanSupplier isWanted) {
+        return store(table, rowIn, isWanted, false);
+    }
+
+    /** A restore, or a write that the floor has overtaken on its way, can go on as long as the key has a row. */
+    private static CompletableFuture<Version> storeBelowFloor(LiveSet live, Row row) {
+        return live.adopt(List.of(row), false).thenApply(taken -> {
+            if (taken.isEmpty()) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT,
+                        "version-collected",
+                        "this table has collected the deletions of that time, and the document may have been deleted: put it, or restore into a new table");
+            }
+            return row.version();
+        });
+    }
+
+    private CompletableFuture<Version> store(
+            TableRef table, Function<TableView, Row> rowIn, BooleanSupplier isWanted, boolean isRestore) {
         boolean[] sent = {false};
         long began = ports.loop().nanos();
         return guard.run(table, view -> {
@@ -324,6 +371,14 @@ public final class Documents {
                     Row row = rowIn.apply(view);
                     if (!isWanted.getAsBoolean()) {
                         throw Unavailable.hungUp();
+                    }
+                    if (row.isRootedUpTo(view.markers().refused()) && Safeguard.REFUSE_BELOW_FLOOR.holds()) {
+                        if (!isRestore && !sent[0]) {
+                            throw RequestRefused.reservationExpired();
+                        }
+                        return storeBelowFloor(live, row)
+                                .whenComplete((version, failure) -> sent[0] |=
+                                        failure == null || !(Async.cause(failure) instanceof RequestRefused));
                     }
                     sent[0] = true;
                     return live.write(row).thenApply(written -> row.version());
@@ -381,6 +436,6 @@ public final class Documents {
     }
 
     private LiveSet live(TableView view) {
-        return new LiveSet(ports, view.live());
+        return new LiveSet(ports, view);
     }
 }

@@ -1,6 +1,7 @@
 package dev.decant.protocol.documents;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
@@ -12,21 +13,36 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Several storages that act as one. Any of them may be the only one that another server of the site uses. */
 public final class LiveSet {
+    private static final int READS_AT_ONCE = 16;
+
     private final Ports ports;
     private final List<Storage> storages;
+    private final long collected;
 
+    public LiveSet(Ports ports, TableView view) {
+        this(ports, view.live(), view.markers().collected());
+    }
+
+    /** Of a table that has never collected its markers. */
     public LiveSet(Ports ports, List<Storage> storages) {
+        this(ports, storages, 0);
+    }
+
+    private LiveSet(Ports ports, List<Storage> storages, long collected) {
         this.ports = ports;
         this.storages = storages;
+        this.collected = collected;
     }
 
     /** For a write to go above. The clocks are the primary's. */
@@ -109,8 +125,33 @@ public final class LiveSet {
         return Async.map(storages, storage -> ports.rows().write(storage, List.of(row)));
     }
 
-    CompletableFuture<List<Void>> writeAll(List<Row> rows) {
-        return Async.map(storages, storage -> ports.rows().write(storage, rows));
+    /**
+     * Stores rows that come from outside the live storages, and gives those that these now have or overrule. One from below the
+     * markers' floor goes only together with what a storage has of its key: another storage may have lost the marker.
+     *
+     * @param mayAddKeys whether such a row is taken even if no storage has its key
+     */
+    CompletableFuture<List<Row>> adopt(List<Row> rows, boolean mayAddKeys) {
+        List<Row> kept = new ArrayList<>();
+        List<Row> news = new ArrayList<>();
+        return Async.forEach(rows, READS_AT_ONCE, row -> {
+                    if (!row.isRootedUpTo(collected)) {
+                        news.add(row);
+                        return Async.done();
+                    }
+                    return read(row.key()).thenAccept(found -> {
+                        if (found.filter(it -> it.covers(row)).isPresent()) {
+                            kept.add(found.get());
+                        } else if (found.isPresent() || mayAddKeys) {
+                            news.add(found.map(row::merge).orElse(row));
+                        }
+                    });
+                })
+                .thenCompose(sorted -> Async.map(
+                        news.isEmpty() ? List.<Storage>of() : storages,
+                        storage -> ports.rows().write(storage, news)))
+                .thenApply(
+                        written -> Stream.concat(kept.stream(), news.stream()).toList());
     }
 
     private List<Storage> asked() {
@@ -134,12 +175,22 @@ public final class LiveSet {
         List<Row> rows = List.copyOf(newest.values());
         List<CompletableFuture<Void>> repairs = new ArrayList<>();
         for (int i = 0; i < found.size() && found.size() > 1 && Safeguard.READ_REPAIR.holds(); i++) {
-            List<Row> lacking = Row.lackingIn(found.get(i), rows);
+            List<Row> lacking = withoutCollected(Row.lackingIn(found.get(i), rows), found.get(i));
             if (!lacking.isEmpty()) {
                 ports.events().record(Event.READ_REPAIRED, "", lacking.size() + " rows into " + storages.get(i));
                 repairs.add(ports.rows().write(storages.get(i), lacking));
             }
         }
         return Async.map(repairs, repair -> repair).thenApply(repaired -> rows);
+    }
+
+    /** A scan would else bring back every marker that the fill has left out. */
+    private List<Row> withoutCollected(List<Row> lacking, List<Row> had) {
+        return collected == 0
+                ? lacking
+                : lacking.stream()
+                        .filter(row -> !row.isMarkerUpTo(collected)
+                                || Collections.binarySearch(had, row, Comparator.comparing(Row::key)) >= 0)
+                        .toList();
     }
 }

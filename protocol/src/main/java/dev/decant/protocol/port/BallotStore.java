@@ -78,4 +78,10 @@ public interface BallotStore {
 
     /** In each group: seals the epochs up to this one, has each of their values that is not done finished, and closes them. */
     CompletableFuture<Void> close(long epoch, Function<Row, CompletableFuture<?>> finish);
+
+    /**
+     * Shows each record that has a value under way, or a promise for which one may yet come. Any other is on a quorum when this ends,
+     * and outranks every ballot that had been prepared at the call.
+     */
+    CompletableFuture<Void> forEachOpen(Function<Row, CompletableFuture<?>> visitor);
 }

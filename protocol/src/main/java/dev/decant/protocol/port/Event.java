@@ -53,6 +53,10 @@ public enum Event {
     CORRUPT_ROW,
     STORAGE_PURGED,
     STRAGGLERS_PURGED,
+    /** A collecting move is erased. The detail is the id of its target. */
+    MARKERS_ERASED,
+    /** It never will be, as it has had to keep old markers. */
+    MARKERS_KEPT,
     TABLE_REPAIRED,
     SITE_FENCED,
     SITE_STOPPED,

@@ -35,8 +35,11 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         EXPIRY
     }
 
-    /** @param floor the table's, which every new timestamp goes above */
-    record Moment(long micros, long floor, int site, RandomGenerator random) {}
+    /**
+     * @param floor the table's, which every new timestamp goes above
+     * @param rootFloor what the root of an absent key goes just above
+     */
+    record Moment(long micros, long floor, long rootFloor, int site, RandomGenerator random) {}
 
     record Effect(Ruling.Kind kind, Optional<Row> row) {}
 
@@ -60,7 +63,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
     private Effect replace(Key key, Optional<Row> row, Moment now) {
         DocumentVersion old = row.filter(Row::isWritten)
                 .map(Row::shownVersion)
-                .orElseGet(() -> DocumentVersion.of(new Version(now.floor + 1, 0)));
+                .orElseGet(() -> DocumentVersion.of(new Version(now.rootFloor + 1, 0)));
         Version turn = new Version(above(old.turn().micros(), now), now.random.nextLong() << 1);
         if (turn.micros() > Version.GREATEST_MICROS) {
             return new Effect(Ruling.Kind.NO_GREATER_VERSION, row);

@@ -12,6 +12,7 @@ final class Petition {
     final Change change;
     final BooleanSupplier isWanted;
     final long arrivedNanos;
+    private final boolean isReserved;
 
     /** One without a reservation gets it in its first round. An expiry needs none, as a second one changes nothing. */
     Optional<RequestId> id;
@@ -22,8 +23,14 @@ final class Petition {
     Petition(Change change, Optional<RequestId> id, BooleanSupplier isWanted, long arrivedNanos) {
         this.change = change;
         this.id = id;
+        this.isReserved = id.isPresent();
         this.isWanted = isWanted;
         this.arrivedNanos = arrivedNanos;
+    }
+
+    /** Whether it has a reservation from no later than that, and no round has taken it up yet. */
+    boolean isReservedUpTo(long micros) {
+        return isReserved && !isProposed && micros != 0 && id.orElseThrow().high() <= micros;
     }
 
     /** A refusal says that nothing has changed, which nobody knows once the request has been proposed. */

@@ -44,6 +44,16 @@ record Proposal(Optional<Subject> subject, Optional<Row> row, List<Ruling> rulin
                 record, new Version(ballot, subject.isPresent() ? BallotStore.UNDER_WAY : BallotStore.DONE), toBytes());
     }
 
+    /** A value of a closed epoch that is still under way never had a quorum, and the value that replaced it may be forgotten. */
+    static Proposal inheritedFrom(BallotStore.Verdict promise) {
+        long closed = promise.epochs().closed();
+        Proposal last = promise.accepted()
+                .filter(it -> BallotStore.epochOf(it.micros()) > closed)
+                .map(Proposal::of)
+                .orElse(NONE);
+        return new Proposal(last.subject, last.row, last.rulings, last.filedUpTo, Math.max(closed, last.closed));
+    }
+
     static Proposal of(Row accepted) {
         return RecordCodec.read(accepted.text(), in -> {
             Optional<Subject> subject = in.optional(Subject::read);

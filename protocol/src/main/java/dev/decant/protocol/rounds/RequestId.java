@@ -7,6 +7,7 @@ import java.util.HexFormat;
  * Tells the tries of one request from all other requests for its key.
  *
  * @param epoch of the site's count, when it was made. Once that is closed, nobody remembers what became of it
+ * @param high of a reservation, its timestamp
  * @param content a digest of what it asks for
  */
 public record RequestId(long epoch, long high, long low, long content) {

@@ -80,7 +80,7 @@ final class Round {
         this.record = turn.record();
         this.turn = turn;
         this.held = held;
-        this.live = new LiveSet(setting.ports, held.view().live());
+        this.live = new LiveSet(setting.ports, held.view());
         this.site = site;
         this.petitions = petitions;
         // The next epoch to be sealed may have little time left. And a value must outlast the epochs of its rulings.
@@ -88,8 +88,12 @@ final class Round {
                 .flatMap(it -> it.id.stream())
                 .mapToLong(RequestId::epoch)
                 .reduce(turn.sealed() + 2, Math::max);
-        this.ballot = Math.max(epoch << BallotStore.EPOCH_SHIFT, turn.greatest() + 1)
-                + setting.ports.loop().random().nextInt(1 << RANDOM_BITS);
+        this.ballot = ballotAbove(turn.greatest(), epoch, setting.ports.loop());
+    }
+
+    static long ballotAbove(long greatest, long leastEpoch, ProtocolLoop loop) {
+        return Math.max(leastEpoch << BallotStore.EPOCH_SHIFT, greatest + 1)
+                + loop.random().nextInt(1 << RANDOM_BITS);
     }
 
     /** The turn, with what this round has learnt of the ballots to go above. */
@@ -127,16 +131,11 @@ final class Round {
         });
     }
 
-    /** A value of a closed epoch that is still under way never had a quorum, and the value that replaced it may be forgotten. */
     private void inherit(BallotStore.Verdict promise) {
         requireGranted(promise);
         clocks = promise.clocks();
-        closed = promise.epochs().closed();
-        inherited = promise.accepted()
-                .filter(it -> BallotStore.epochOf(it.micros()) > closed)
-                .map(Proposal::of)
-                .orElse(Proposal.NONE);
-        closed = Math.max(closed, inherited.closed());
+        inherited = Proposal.inheritedFrom(promise);
+        closed = inherited.closed();
         inherited.rulings().forEach(it -> rulings.put(it.request().name(), it));
     }
 
@@ -159,8 +158,14 @@ final class Round {
 
     private Proposal decide(Optional<Row> read) {
         ProtocolLoop loop = setting.ports.loop();
+        long switched =
+                Safeguard.CREATE_ABOVE_FLOOR.holds() ? held.view().markers().switched() : 0;
         Change.Moment now = new Change.Moment(
-                LatestVersion.time(clocks, loop.wallMicros()), held.view().versionFloor(), site, loop.random());
+                LatestVersion.time(clocks, loop.wallMicros()),
+                held.view().floor(),
+                Math.max(held.view().versionFloor(), switched),
+                site,
+                loop.random());
         Optional<Row> row = Stream.concat(
                         read.stream(), inherited.row().filter(it -> Safeguard.INHERIT_ROW.holds()).stream())
                 .reduce(Row::merge);
@@ -204,6 +209,10 @@ final class Round {
             answers.add(() -> petition.tell(known));
             return row;
         }
+        if (petition.isReservedUpTo(held.view().markers().refused())) {
+            answers.add(() -> petition.fail(RequestRefused.reservationExpired()));
+            return row;
+        }
         // After the read: the client may since have written again, and this write must not be applied on top of that.
         if (!petition.isWanted.getAsBoolean()) {
             petition.fail(Unavailable.hungUp());
@@ -235,7 +244,9 @@ final class Round {
         }
         return accept(proposal)
                 .thenCompose(accepted -> CompletableFuture.allOf(
-                        proposal.row().isPresent() ? live.write(proposal.row().get()) : Async.done(),
+                        proposal.row().isPresent()
+                                ? live.write(keptYoung(proposal.row().get()))
+                                : Async.done(),
                         files
                                 ? ballots.store(proposal.rulings().stream()
                                         .map(it -> it.filedUnder(record))
@@ -244,6 +255,12 @@ final class Round {
                 .thenCompose(written -> requireView())
                 .thenApply(stands ->
                         Optional.of((files ? proposal.doneAndFiled() : proposal.done()).under(record, ballot)));
+    }
+
+    /** An expiry's marker has the timestamps of its document. A claim tells it from those that a collection was to drop. */
+    private Row keptYoung(Row row) {
+        long floor = held.view().markers().refused();
+        return row.isMarkerUpTo(floor) ? row.merge(Row.claiming(row.key(), floor + 1)) : row;
     }
 
     private CompletableFuture<Void> accept(Proposal proposal) {

@@ -14,6 +14,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ public final class Rounds {
         Petition petition = new Petition(change, id, isWanted, loop.nanos());
         return setting.views()
                 .hold(table)
-                .thenCompose(held -> new LiveSet(setting.ports(), held.view().live())
+                .thenCompose(held -> new LiveSet(setting.ports(), held.view())
                         .requireMerging()
                         .thenCompose(merges -> {
                             Line line = lines.computeIfAbsent(
@@ -72,10 +73,27 @@ public final class Rounds {
 
     /** Closes the epochs up to this one, after which the ballot groups forget them. */
     public CompletableFuture<Void> close(long epoch) {
-        return ballots.close(epoch, unfinished -> {
-            Subject subject = Proposal.of(unfinished).subject().orElseThrow();
-            return unlessGone(write(subject.tableRef(), subject.key(), Change.NOTHING, Optional.empty(), () -> true));
-        });
+        return ballots.close(
+                epoch, unfinished -> finish(Proposal.of(unfinished).subject().orElseThrow()));
+    }
+
+    /** Afterwards no round inherits a row that was made from a read of the table before this call. */
+    public CompletableFuture<Void> finishAll(TableRef table) {
+        return ballots.forEachOpen(record -> subjectOf(record)
+                .thenCompose(subject ->
+                        subject.filter(it -> it.tableRef().equals(table)).isPresent()
+                                ? finish(subject.get()).thenAccept(finished -> {})
+                                : Async.done()));
+    }
+
+    private CompletableFuture<Optional<Subject>> subjectOf(Row record) {
+        return record.isWritten() && record.version().tag() == BallotStore.UNDER_WAY
+                ? completedFuture(Proposal.of(record).subject())
+                : new BlindRound(loop, ballots, record.key()).above(record.claim());
+    }
+
+    private CompletableFuture<?> finish(Subject subject) {
+        return unlessGone(write(subject.tableRef(), subject.key(), Change.NOTHING, Optional.empty(), () -> true));
     }
 
     private static CompletableFuture<?> unlessGone(CompletableFuture<String> round) {

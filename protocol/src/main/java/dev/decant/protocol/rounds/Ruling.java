@@ -54,7 +54,7 @@ record Ruling(RequestId request, Kind kind, String version) {
                 throw new RequestRefused(
                         RequestRefused.Kind.TOO_LARGE,
                         "document-too-large",
-                        "the patched document would be over 1 MiB, or its patches since the last put over 3 MiB: put it whole");
+                        "the patched document would be over 1 MiB, or over 4 MiB with all that was patched since its last put: put it whole");
             case NO_GREATER_VERSION ->
                 throw new RequestRefused(
                         RequestRefused.Kind.CONFLICT,

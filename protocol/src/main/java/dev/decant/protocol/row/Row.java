@@ -206,6 +206,20 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return new RowHead(key, version(), claim, fingerprint(), isMarker());
     }
 
+    /** Whether it is a deletion marker, or a mere claim, with no timestamp above the floor. A floor of 0 has none. */
+    public boolean isMarkerUpTo(long floor) {
+        return isRootedUpTo(floor)
+                && claim <= floor
+                && isIntact()
+                && isMarker()
+                && shownVersion().turn().micros() <= floor;
+    }
+
+    /** Whether {@linkplain #isMarkerUpTo such a marker} could overrule it. */
+    public boolean isRootedUpTo(long floor) {
+        return floor != 0 && micros <= floor;
+    }
+
     private boolean isMarker() {
         return is(DELETION) || (is(AMENDED) && Amendments.baseLengthIn(body()) == HEADER_BYTES);
     }

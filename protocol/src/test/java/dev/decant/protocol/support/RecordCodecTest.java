@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Orders;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Unavailable;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -17,6 +21,16 @@ import org.junit.jupiter.api.Test;
 class RecordCodecTest {
     private static final MetadataRow PROMOTION =
             Orders.reached(Orders.move(2, 7), Step.PROMOTED).toRow();
+
+    @Test
+    void anOrderKeepsItsMarkerFloorWhetherItCollectsOrOnlyRepeatsThat() {
+        for (Optional<Duration> age :
+                List.of(Optional.<Duration>empty(), Optional.of(Duration.ZERO), Optional.of(Duration.ofDays(7)))) {
+            Order.Terms terms = new Order.Terms(Duration.ZERO, false, 0, "", age);
+            Fact fact = Orders.reached(Orders.move(2, 7, terms).withMarkerFloor(9), Step.PROMOTED);
+            assertThat(Fact.of(fact.toRow())).isEqualTo(fact);
+        }
+    }
 
     @Test
     void anOrderKeepsItsVersionFloorAndWithoutOneItsOldBytes() {

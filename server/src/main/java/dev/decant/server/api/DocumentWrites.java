@@ -128,6 +128,18 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
             @Nullable String reservation,
             Caller caller,
             AtomicLong latestMicros) {
+        return reservation == null
+                ? Documents.withFreshVersion(() -> writeOnce(table, key, request, null, caller, latestMicros))
+                : writeOnce(table, key, request, reservation, caller, latestMicros);
+    }
+
+    private CompletableFuture<Version> writeOnce(
+            TableRef table,
+            Key key,
+            WriteRequest request,
+            @Nullable String reservation,
+            Caller caller,
+            AtomicLong latestMicros) {
         return (reservation == null
                         ? documents.reserve(table, key, latestMicros.get())
                         : open(reservation, table, key, request).thenApply(Opened::reservation))

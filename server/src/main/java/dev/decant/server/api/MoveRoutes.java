@@ -7,6 +7,8 @@ import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
@@ -15,6 +17,7 @@ import dev.decant.server.http.Route;
 import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import dev.decant.server.monitoring.SiteReports;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +27,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Starting, showing and steering moves. */
-public record MoveRoutes(MoveCommands moves) implements RouteGroup {
+public record MoveRoutes(MoveCommands moves, SiteReports reports) implements RouteGroup {
     private static final String ONE = "/v1/tables/{table}/moves/{id}";
     private static final TablePrefixFilter LISTING = new TablePrefixFilter("moves");
     private static final List<String> STATES = Stream.concat(
@@ -35,7 +38,7 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
      * With {@code hold} the move stops at consistent, so that an operator picks the moment of the switch. Off, since it
      * then never ends unattended. Turn it on to look at the copy first. Not measured; journal 0005.
      */
-    record Wanted(String placement, Integer shards, Duration retain, Boolean hold) {}
+    record Wanted(String placement, Integer shards, Duration retain, Boolean hold, Duration collect) {}
 
     @Override
     public void addTo(Routes routes) {
@@ -72,13 +75,16 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
                 requireNonNullElse(wanted.retain(), InputValidation.USUAL_RETAIN),
                 requireNonNullElse(wanted.hold(), false),
                 0,
-                "");
+                "",
+                Optional.ofNullable(wanted.collect()));
         MoveRequest request = new MoveRequest(
                 Optional.ofNullable(wanted.placement()),
                 Optional.ofNullable(wanted.shards()),
                 terms,
                 call.idempotencyKey());
-        return moves.start(InputValidation.table(call), request, call.grant().actor());
+        TableRef table = InputValidation.table(call);
+        return (terms.collect().isPresent() ? reports.requireAllCollect() : Async.done())
+                .thenCompose(allowed -> moves.start(table, request, call.grant().actor()));
     }
 
     private CompletableFuture<MoveStatus> cancel(ApiCall call) {

@@ -16,10 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** Every five seconds a process writes down how it is. This is only for people to look at: nothing is decided by it. */
+/** Every five seconds a process writes down how it is. No promise rests on that. */
 public final class ProcessHealth {
     static final Duration EVERY = Duration.ofSeconds(5);
     static final MetadataPartition PARTITION = MetadataPartition.ofSite("pulse").keptFor(Duration.ofMinutes(10));
+
+    /** Ends the key of each process that can read the order of a collecting move. Those of 0.3.0 cannot, and refuse a new field. */
+    static final String COLLECTS = "+collects";
 
     public record Who(String name, String role, String url) {
         public Who {
@@ -66,7 +69,7 @@ public final class ProcessHealth {
         this.copiedBytes = copiedBytes;
         this.beats = new PeriodicTask(ports, () -> EVERY, this::beat);
         this.run = who.name() + "/"
-                + HexFormat.of().toHexDigits(ports.loop().random().nextInt());
+                + HexFormat.of().toHexDigits(ports.loop().random().nextInt()) + COLLECTS;
         this.lastAt = ports.loop().nanos();
         FunctionCounter.builder("decant.copied.bytes", copiedBytes, LongSupplier::getAsLong)
                 .description("Logical bytes that this process has copied for moves")

@@ -4,6 +4,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.json.Json;
@@ -27,6 +28,8 @@ public final class SiteReports {
     public static final Duration EVERY = Duration.ofSeconds(3);
 
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-reports");
+    private static final MetadataPartition COLLECTING = MetadataPartition.everywhere("sites-that-collect");
+    private static final int REPORTS_BETWEEN_NOTES = 100;
     private static final Duration RECENT = Duration.ofSeconds(30);
     private static final Duration LONGEST_WATCH = EVERY.multipliedBy(3);
     private static final Duration WATCH_POLL = Duration.ofMillis(500);
@@ -64,6 +67,7 @@ public final class SiteReports {
     private final Supplier<Collection<String>> placements;
     private Map<String, Sighting> sightings = Map.of();
     private long lookedAt;
+    private int reportsUntilNote;
 
     public SiteReports(Ports ports, Settings settings, Supplier<Collection<String>> placements) {
         this.ports = ports;
@@ -117,11 +121,36 @@ public final class SiteReports {
         boolean anotherDoes = processes.stream()
                 .anyMatch(it ->
                         it.ready() && "mover".equals(it.role()) && it.name().compareTo(settings.name()) < 0);
+        noteIfAllCollect();
         return anotherDoes
                 ? Async.done()
                 : disks().thenCompose(disks -> write(processes, disks))
                         .thenCompose(written -> read())
                         .thenCompose(all -> history().add(all.values()));
+    }
+
+    private void noteIfAllCollect() {
+        long now = ports.loop().nanos();
+        boolean allDo = sightings.entrySet().stream()
+                .allMatch(it -> it.getKey().endsWith(ProcessHealth.COLLECTS)
+                        || now - it.getValue().nanos() > SILENT_AFTER.toNanos());
+        if (allDo && reportsUntilNote-- <= 0) {
+            ports.metadata()
+                    .write(COLLECTING, List.of(new MetadataRow(settings.site(), 1, new byte[0])))
+                    .thenRun(() -> reportsUntilNote = REPORTS_BETWEEN_NOTES);
+        }
+    }
+
+    /** A server or mover of 0.3.0 would stop serving and moving a table that collects its markers. */
+    public CompletableFuture<Void> requireAllCollect() {
+        return ports.metadata().read(COLLECTING, "", MOST_HEALTH_ROWS).thenAccept(lines -> {
+            List<String> unready = new ArrayList<>(settings.sites());
+            lines.forEach(it -> unready.remove(it.key()));
+            if (!unready.isEmpty()) {
+                throw new Unavailable("a move can collect once a mover of " + String.join(", ", unready)
+                        + " has found no server or mover of 0.3.0 running in its site");
+            }
+        });
     }
 
     /** Above the last report, so that one from a fast clock does not hide those after it. */

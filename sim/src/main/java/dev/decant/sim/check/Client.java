@@ -291,6 +291,11 @@ public final class Client {
         }
 
         void failed(Throwable failure) {
+            if (failure instanceof RequestRefused refusal
+                    && refusal.kind() == RequestRefused.Kind.GONE
+                    && history.isCollecting()) {
+                return;
+            }
             // Where nothing fails, a table is not ready only for as long as it may also be not found.
             boolean isNotReady = Objects.equals(
                     failure.getMessage(), TableRef.named(table).notReady().getMessage());

@@ -10,6 +10,7 @@ import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Shard;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Checks that no node deletes the last copy of an acknowledged write, and that what any disk has or had is read in the end. */
 final class LastCopies implements Trios.Listener {
@@ -51,7 +52,8 @@ final class LastCopies implements Trios.Listener {
         checker.purgedWrites()
                 .note(member.node().site(), owner, before.rows(shard, shard.range()))
                 .forEach((key, version) -> {
-                    if (!isOnAnyDisk(owner.table(), key, version)) {
+                    if (!isOnAnyDisk(owner.table(), key, version)
+                            && !checker.purgedWrites().isKept(owner.table(), Optional.empty(), key, version)) {
                         throw new Violation(
                                 "P1",
                                 "%s has deleted the last copy of %s/%s at %s, in %s",

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Checks that no purge takes an acknowledged write that any disk of a remaining site held, also if its own site was
@@ -54,7 +55,7 @@ final class PurgedWrites {
 
     private void expectIn(Storage primary, Held it) {
         it.writes.forEach((key, version) -> {
-            if (versionIn(it.site, primary, key).orElse(VersionFloors.NOTHING).compareTo(version) < 0) {
+            if (!isKept(it.owner.table(), versionIn(it.site, primary, key), key, version)) {
                 throw new Violation(
                         "P1",
                         "%s had %s/%s at %s in %s, which was purged, and %s lacks it",
@@ -66,6 +67,17 @@ final class PurgedWrites {
                         primary);
             }
         });
+    }
+
+    /**
+     * An old copy adds no key from below a collection's floor. That can lose a write only if the steps did not meet it: its site was
+     * retired, or more disks were lost than a group survives.
+     */
+    boolean isKept(String table, Optional<Version> held, Key key, Version write) {
+        History history = checker.history(table);
+        boolean mayBeUnmet = checker.excessesOf(table) > 0
+                || IntStream.range(0, world.sites().size()).anyMatch(world.backend()::isFenced);
+        return history.accountsFor(held, key, write) || (held.isEmpty() && history.isBelowFloor(write) && mayBeUnmet);
     }
 
     private Optional<Version> versionIn(int site, Storage storage, Key key) {

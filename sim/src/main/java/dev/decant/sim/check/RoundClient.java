@@ -120,7 +120,11 @@ public final class RoundClient {
                                                 role,
                                                 name,
                                                 request,
-                                                Optional.of(new RequestId(epoch, 0, number, 0))))));
+                                                Optional.of(new RequestId(
+                                                        epoch,
+                                                        reservation.version().micros(),
+                                                        number,
+                                                        0))))));
     }
 
     private static CompletableFuture<Told> plainly(

@@ -35,6 +35,7 @@ public final class Folder {
     private final Drive drive;
     private final Map<Shard, ShardState> states = new HashMap<>();
     private DiskImage image = DiskImage.EMPTY;
+    private int replacements;
 
     Folder(long cluster, ReplicaId replica, Drive drive) {
         this.cluster = cluster;
@@ -72,11 +73,17 @@ public final class Folder {
         }
     }
 
+    /** How often a fault has given it other files. */
+    public int replacements() {
+        return replacements;
+    }
+
     /** Behind the back of its replica. */
     public void replace(DiskImage other) {
         if (!image.equals(other)) {
             drive.watcher.losing(this);
             image = other;
+            replacements++;
             states.clear();
             other.shards().forEach(it -> states.put(it.shard(), it.state()));
             drive.watcher.lost(this);

@@ -149,6 +149,11 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public CompletableFuture<Void> erase(List<Disk.Range> ranges) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public void reclaim(Column column, byte[] from, byte[] to) {}
 
     @Override

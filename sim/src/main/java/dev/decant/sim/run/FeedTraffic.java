@@ -2,6 +2,7 @@ package dev.decant.sim.run;
 
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
+import dev.decant.sim.check.ErasureChecker;
 import dev.decant.sim.check.FeedConsumer;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.check.RecoveryChecks;
@@ -15,6 +16,7 @@ import java.util.Optional;
 /** In half of the sites, a consumer that reads a feed now and then, and whose acks are lost, late or repeated. */
 final class FeedTraffic {
     private final World world;
+    private final ErasureChecker erasures;
     private final SeededRandom random;
     private final List<FeedConsumer> consumers = new ArrayList<>();
     private boolean isOver;
@@ -22,6 +24,7 @@ final class FeedTraffic {
     FeedTraffic(InvariantChecker checker, List<String> tables) {
         world = checker.deployment().world();
         random = world.random();
+        erasures = checker.erasures();
         for (int site = 0; site < world.sites().size(); site++) {
             if (random.chance(0.5)) {
                 consumers.add(new FeedConsumer(checker, site, random.oneOf("", "", tables.get(0)), tables));
@@ -40,6 +43,13 @@ final class FeedTraffic {
 
     void check(RecoveryChecks ending, Map<String, Optional<Storage>> primaries) {
         consumers.forEach(consumer -> consumer.expectAll(ending, primaries));
+        ending.eventually("erased", () -> {
+            String complaint = erasures.unfinished(primaries);
+            if (!complaint.isEmpty()) {
+                consumers.stream().filter(FeedConsumer::hasFeed).forEach(FeedConsumer::drain);
+            }
+            return complaint;
+        });
     }
 
     private void keepReading(FeedConsumer consumer, Duration longestGap) {

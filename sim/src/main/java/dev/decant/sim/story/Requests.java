@@ -195,7 +195,12 @@ final class Requests {
             case "tables" ->
                 role.tables().list("", "", 10).thenApply(page -> page.items().size() + " listed");
             case "move" -> {
-                Order.Terms terms = new Order.Terms(retain, words.has("held"), 0, "");
+                Order.Terms terms = new Order.Terms(
+                        retain,
+                        words.has("held"),
+                        0,
+                        "",
+                        words.option("collect").map(StoryCommand::duration));
                 MoveRequest request = new MoveRequest(
                         Optional.of(placementIn(words)), Optional.of(shardsIn(words)), terms, words.option("key"));
                 yield named(words, role.moves().start(tableIn(words), request, BY));
@@ -252,7 +257,7 @@ final class Requests {
     }
 
     private static String describe(MoveStatus move) {
-        return move.state() + (move.paused() ? ", paused" : "");
+        return move.state() + (move.paused() ? ", paused" : "") + (move.erased() ? ", erased" : "");
     }
 
     private static String describe(TableStatus table) {

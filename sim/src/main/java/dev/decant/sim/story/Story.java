@@ -141,7 +141,10 @@ public final class Story {
 
     private String shortOf(StoryCommand words) {
         MoveStatus move = world.await(requests.status(stage.servers(words).get(0), words.word(1)));
-        return move.step().isAtLeast(StoryCommand.constant(Step.class, words.word(2)))
+        boolean isThere = words.word(2).equals("erased")
+                ? move.erased()
+                : move.step().isAtLeast(StoryCommand.constant(Step.class, words.word(2)));
+        return isThere
                 ? ""
                 : "%s is %s, waiting for %s"
                         .formatted(

@@ -173,6 +173,13 @@ final class Database {
         });
     }
 
+    /** Its sequence number, or the greatest if there is none. */
+    long oldestSnapshot() {
+        return use(it -> it.getLongProperty("rocksdb.num-snapshots") == 0
+                ? Long.MAX_VALUE
+                : it.getLongProperty("rocksdb.oldest-snapshot-sequence"));
+    }
+
     void release(Snapshot snapshot) {
         users.incrementAndGet();
         try {

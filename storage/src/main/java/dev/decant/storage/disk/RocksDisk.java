@@ -1,5 +1,6 @@
 package dev.decant.storage.disk;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskBatch;
@@ -30,6 +31,7 @@ final class RocksDisk implements Disk {
     private final SyncWriter writer;
     private final Staging staging;
     private final SpaceReclaimer reclaimer;
+    private final FileEraser eraser;
     private final SmallFiles smallFiles;
     private final Scrubber scrubber;
     private final CalmFlush calmFlush;
@@ -50,6 +52,8 @@ final class RocksDisk implements Disk {
         this.staging = new Staging(database, writer, threads.chores(), activity);
         this.reclaimer = new SpaceReclaimer(database, writer);
         this.smallFiles = new SmallFiles(database, SmallFiles.MANY);
+        this.eraser = new FileEraser(database, writer);
+        closed.thenRun(eraser::failAll);
         this.scrubber = new Scrubber(database);
         this.calmFlush = new CalmFlush(database);
         this.watch = new FileWatch(database, writer);
@@ -163,6 +167,13 @@ final class RocksDisk implements Disk {
     }
 
     @Override
+    public CompletableFuture<Void> erase(List<Disk.Range> ranges) {
+        return threads.onLoop(Async.call(() -> eraser.add(ranges.stream()
+                .map(it -> new KeyRange(it.column(), it.from(), it.to()))
+                .toList())));
+    }
+
+    @Override
     public long sizeOf(Column column, byte[] from, byte[] to) {
         return new KeyRange(column, from, to).bytesBeforeCompression(database);
     }
@@ -220,6 +231,15 @@ final class RocksDisk implements Disk {
 
     SpaceReclaimer reclaimer() {
         return reclaimer;
+    }
+
+    FileEraser eraser() {
+        return eraser;
+    }
+
+    /** Whether it has to compact, to give space back or to erase. */
+    boolean isTidying() {
+        return reclaimer.isBusy() || eraser.isBusy();
     }
 
     SmallFiles smallFiles() {

@@ -35,6 +35,11 @@ final class RocksEngine implements AutoCloseable {
     static final int FAR_BEHIND_FILES = 20;
 
     static final long FAR_BEHIND_BYTES = 32L << 30;
+    static final long MANIFEST_BYTES = 16 << 20;
+
+    /** RocksDB's own default. */
+    static final int MANIFEST_GROWTH_PERCENT = 500;
+
     static final long UNLIMITED = 1L << 40;
 
     private static final Logger LOG = LoggerFactory.getLogger("rocksdb");
@@ -107,7 +112,7 @@ final class RocksEngine implements AutoCloseable {
                 // A client's sync would else wait for a whole file to be written.
                 .setBytesPerSync(1 << 20)
                 .setCompactionReadaheadSize(256 << 10)
-                .setMaxManifestFileSize(16 << 20)
+                .setMaxManifestFileSize(MANIFEST_BYTES)
                 .setMaxBackgroundJobs(4)
                 .setMaxFileOpeningThreads(4)
                 .setStatsDumpPeriodSec(0)

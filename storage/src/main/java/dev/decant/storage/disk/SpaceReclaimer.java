@@ -89,9 +89,7 @@ final class SpaceReclaimer {
         }
         // The ranges are listed first, so that a snapshot which is taken meanwhile is later than all of them.
         List<Deleted> all = List.copyOf(waiting);
-        long oldestSnapshot = database.use(rocks -> rocks.getLongProperty("rocksdb.num-snapshots") == 0
-                ? Long.MAX_VALUE
-                : rocks.getLongProperty("rocksdb.oldest-snapshot-sequence"));
+        long oldestSnapshot = database.oldestSnapshot();
         List<Deleted> free = all.stream()
                 .filter(it -> it.sequence <= oldestSnapshot)
                 .sorted(Comparator.comparing(it -> it.range.from(), Arrays::compareUnsigned))

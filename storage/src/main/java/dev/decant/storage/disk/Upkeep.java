@@ -123,6 +123,7 @@ final class Upkeep implements AutoCloseable {
 
     void reclaim() {
         forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld));
+        forEachDisk(disk -> disk.eraser().work(budget::isHeld));
         forEachDisk(disk -> disk.smallFiles().merge(budget::isHeld));
         forEachDisk(disk -> disk.scrubber().checkIfDue(budget::isHeld));
     }
@@ -135,7 +136,7 @@ final class Upkeep implements AutoCloseable {
                     .use(rocks -> rocks.getLongProperty("rocksdb.num-running-flushes")
                             + rocks.getLongProperty("rocksdb.num-running-compactions")
                             + rocks.getAggregatedLongProperty("rocksdb.compaction-pending"));
-            busy.addAndGet(jobs > 0 || disk.reclaimer().isBusy() ? 1 : 0);
+            busy.addAndGet(jobs > 0 || disk.isTidying() ? 1 : 0);
         });
         return busy.get();
     }
@@ -156,7 +157,7 @@ final class Upkeep implements AutoCloseable {
             forEachDisk(disk -> {
                 boolean isFarBehind = isFarBehind(disk.database());
                 isAnyFarBehind.compareAndSet(false, isFarBehind);
-                boolean waits = isHeld || (isDeferred && !disk.reclaimer().isBusy());
+                boolean waits = isHeld || (isDeferred && !disk.isTidying());
                 if (!turns.allows(disk) || (waits && !isFarBehind)) {
                     if (halted.add(disk)) {
                         disk.database().run(RocksDB::abortAllCompactions);
@@ -174,7 +175,7 @@ final class Upkeep implements AutoCloseable {
 
     private static boolean isCompacting(RocksDisk disk) {
         try {
-            return disk.reclaimer().isBusy()
+            return disk.isTidying()
                     || disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
         } catch (DiskFailure told) {
             return false;

@@ -4,12 +4,17 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.BallotCalls;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
+import dev.decant.store.quorum.QuorumRows;
 import dev.decant.store.quorum.Quorums;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +34,8 @@ final class BallotGroups implements BallotStore {
     private final CharterSource charters;
     private final String site;
     private final Ushers ushers;
+    private final QuorumRows records;
+    private final int pageRows;
     private final TurnBatches<Long, Row, List<Answer<BallotCalls.Votes>>> votes;
     private final TurnBatches<Long, BallotCalls.Leave, ?> leaves;
 
@@ -39,6 +46,8 @@ final class BallotGroups implements BallotStore {
         this.quorums = quorums;
         this.charters = charters;
         this.site = quorums.peers().site();
+        this.records = new QuorumRows(loop, quorums, limits);
+        this.pageRows = limits.keysAtOnce();
         this.ushers = new Ushers(quorums.peers(), limits);
         this.votes = new TurnBatches<>(
                 loop,
@@ -149,6 +158,28 @@ final class BallotGroups implements BallotStore {
         return charters.get()
                 .thenCompose(charter -> Async.map(charter.ballotGroupsOf(site), group -> close(group, epoch, finish)))
                 .thenAccept(closed -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> forEachOpen(Function<Row, CompletableFuture<?>> visitor) {
+        return charters.get()
+                .thenCompose(charter -> Async.forEach(
+                        charter.ballotGroupsOf(site), Group.MOST_OF_BALLOTS, group -> forEachOpen(group, visitor)));
+    }
+
+    /** A scan gives a quorum all that it shows. */
+    private CompletableFuture<Void> forEachOpen(long group, Function<Row, CompletableFuture<?>> visitor) {
+        Storage all = new Storage(Shard.ofBallots(group).storage(), "", 1, List.of(new Storage.Run(0, group)));
+        KeySpan[] rest = {KeySpan.ALL.beyond(Key.first(BallotCalls.EPOCHS.hash() + 1))};
+        return Async.repeatWhile(
+                () -> !rest[0].isEmpty(),
+                () -> records.scan(all, rest[0], pageRows).thenCompose(page -> {
+                    rest[0] = rest[0].beyond(page.end());
+                    List<Row> open = page.rows().stream()
+                            .filter(it -> it.claim() != 0 || it.version().tag() == UNDER_WAY)
+                            .toList();
+                    return Async.forEach(open, FINISHED_AT_ONCE, visitor);
+                }));
     }
 
     /** It forgets only what an earlier pass has closed, and only once a quorum knows of that. */

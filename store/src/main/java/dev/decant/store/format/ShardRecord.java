@@ -5,13 +5,19 @@ package dev.decant.store.format;
  *
  * @param table whose copy it is. Empty while only streams have told of it. The storage's id tells the order that made it
  * @param trimmed the last positions of this shard's entries that the log has dropped
+ * @param erasedUpTo 0, or for a purged shard, the timestamp up to which the log takes none of its entries
  */
 public record ShardRecord(
         @Tag(1) Shard shard,
         @Tag(2) ShardState state,
         @Tag(3) String table,
         @Tag(4) Lineage lineage,
-        @Tag(5) LogVector trimmed) {
+        @Tag(5) LogVector trimmed,
+        @Tag(64) long erasedUpTo) {
+    public ShardRecord(Shard shard, ShardState state, String table, Lineage lineage, LogVector trimmed) {
+        this(shard, state, table, lineage, trimmed, 0);
+    }
+
     public static ShardRecord unknown(Shard shard) {
         return new ShardRecord(shard, ShardState.UNFILLED, "", Lineage.NONE, LogVector.EMPTY);
     }

@@ -30,6 +30,9 @@ public interface Disk {
         }
     }
 
+    /** The keys from {@code from} up to, and without, {@code to}. */
+    record Range(Column column, byte[] from, byte[] to) {}
+
     /** A file of rows that is not part of the disk yet. A restart discards it. */
     interface StagedFile {
         void discard();
@@ -66,6 +69,12 @@ public interface Disk {
 
     /** Gives back, soon and within the budget, the space of a range whose deletion has completed. */
     void reclaim(Column column, byte[] from, byte[] to);
+
+    /**
+     * Done once no file of the folder has a key or a value of these ranges that was deleted or replaced before the call. It waits for
+     * the budget, and for older snapshots to be closed.
+     */
+    CompletableFuture<Void> erase(List<Range> ranges);
 
     /** About how many bytes the range holds, before compression. It reads a sample, so it belongs inside {@link Workers}. */
     long sizeOf(Column column, byte[] from, byte[] to);

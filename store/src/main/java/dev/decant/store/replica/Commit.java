@@ -152,7 +152,7 @@ final class Commit {
     /** See {@link LogChunk.Echo}. */
     void echo(LogChunk entries) {
         know(entries.shard());
-        echoes.add(entries);
+        echoes.add(entries.above(shard(entries.shard()).erasedUpTo()));
     }
 
     /** The shard's entries stay until they are trimmed: a feed may have yet to read them. */
@@ -170,7 +170,7 @@ final class Commit {
 
     private void change(ShardRecord old, ShardState next, String table, Lineage lineage) {
         know(old.shard());
-        ShardRecord changed = new ShardRecord(old.shard(), next, table, lineage, old.trimmed());
+        ShardRecord changed = new ShardRecord(old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo());
         if (!changed.equals(old)) {
             records.put(old.shard(), changed);
         }
@@ -204,9 +204,36 @@ final class Commit {
         learn(self.seat(), own);
     }
 
-    void moveBackstop(Layout.BackstopCursor to) {
+    /** It keeps no key of a sealed shard, which may have to be erased. */
+    void moveBackstop(Layout.BackstopCursor wanted) {
+        Layout.BackstopCursor to =
+                isSealed(wanted.shard()) ? new Layout.BackstopCursor(wanted.shard(), Optional.empty()) : wanted;
         backstop = Optional.of(to);
         batch.put(Column.STATE, Layout.backstopKey(), Tagged.encode(to));
+    }
+
+    /** From now on, no echo brings the purged shard's entries up to the floor back into the log. */
+    void beginErasure(Shard shard, long floor) {
+        ShardRecord old = shard(shard);
+        if (old.state() != ShardState.PURGED) {
+            throw new Unavailable("it has yet to purge storage " + shard.storage());
+        }
+        records.put(
+                shard,
+                new ShardRecord(
+                        shard,
+                        old.state(),
+                        old.table(),
+                        old.lineage(),
+                        old.trimmed(),
+                        Math.max(floor, old.erasedUpTo())));
+        state.backstop().filter(it -> it.shard().equals(shard)).ifPresent(this::moveBackstop);
+    }
+
+    /** Puts a chunk with fewer entries in the place of one. */
+    void thin(long log, long last, LogChunk chunk, LogChunk rest) {
+        batch.put(Column.LOG, Layout.chunkKey(log, last), Tagged.encode(rest));
+        logs.put(log, new Layout.LogState(log(log).position(), log(log).bytes() - weight(chunk) + weight(rest)));
     }
 
     /** Drops a log's oldest chunk. */
@@ -216,7 +243,9 @@ final class Commit {
         logs.put(log, new Layout.LogState(log(log).position(), log(log).bytes() - weight(chunk)));
         ShardRecord old = shard(chunk.shard());
         LogVector trimmed = old.trimmed().raise(LogVector.of(log, last));
-        records.put(old.shard(), new ShardRecord(old.shard(), old.state(), old.table(), old.lineage(), trimmed));
+        records.put(
+                old.shard(),
+                new ShardRecord(old.shard(), old.state(), old.table(), old.lineage(), trimmed, old.erasedUpTo()));
     }
 
     /** About a chunk's bytes with its keys. A log's sum of these is stored, so this must never change. */

@@ -22,6 +22,9 @@ public sealed interface Glance {
 
     boolean isIntact();
 
+    /** As {@link Row#isMarkerUpTo}. */
+    boolean isMarkerUpTo(long floor);
+
     /** Adds its head to a digest. That stands for the key and the document only if the row is intact. */
     long digest(long before);
 
@@ -56,6 +59,11 @@ public sealed interface Glance {
         @Override
         public boolean isIntact() {
             return row.isIntact();
+        }
+
+        @Override
+        public boolean isMarkerUpTo(long floor) {
+            return row.isMarkerUpTo(floor);
         }
 
         @Override
@@ -136,6 +144,13 @@ public sealed interface Glance {
         @Override
         public boolean isIntact() {
             return Row.isIntact(hash(), text, Layout.micros(value), cell);
+        }
+
+        @Override
+        public boolean isMarkerUpTo(long floor) {
+            return floor != 0
+                    && cell.remaining() == Row.HEADER_BYTES
+                    && Math.max(Layout.micros(value), Layout.claim(value)) <= floor;
         }
 
         @Override

@@ -82,6 +82,10 @@ final class GuardedDisk {
         whileOpen(() -> disk.reclaim(Disk.Column.ROWS, span.from(), span.to()));
     }
 
+    CompletableFuture<Void> erase(List<Disk.Range> ranges) {
+        return guard(() -> disk.erase(ranges), false);
+    }
+
     long usedBytes() {
         return disk.usedBytes();
     }

@@ -88,6 +88,8 @@ public interface LocalReplica {
 
     FileImages images();
 
+    Traces traces();
+
     /** Raises the shard's lineage and marks it filled. The rows must be there first. Refused if the shard is sealed. */
     CompletableFuture<Void> markFilled(Shard shard, String table, Lineage lineage);
 

@@ -54,6 +54,20 @@ record LogChunk(
         return parts;
     }
 
+    /** Without the entries whose roots are at most the floor, unless that is 0. The others move towards its end, so no reader passes one over. */
+    LogChunk above(long floor) {
+        return floor == 0
+                ? this
+                : new LogChunk(
+                        shard,
+                        origin,
+                        micros,
+                        heads.stream()
+                                .filter(it -> it.version().micros() > floor)
+                                .toList(),
+                        echo);
+    }
+
     int size() {
         return Math.max(1, heads.size());
     }

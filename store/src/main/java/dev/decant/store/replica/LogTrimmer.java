@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Drops the oldest entries: those past their time that every site has, and at the cap any. A follower that lacks them then
@@ -47,6 +48,11 @@ final class LogTrimmer {
         core.after(
                 lifetime().dividedBy(ROUNDS_IN_A_LIFETIME),
                 () -> core.bestEffort(Async.call(this::dropExpired)).thenRun(this::start));
+    }
+
+    /** For other work that reads chunks and then changes them. */
+    <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> work) {
+        return turns.pass(work);
     }
 
     void logHasGrown() {

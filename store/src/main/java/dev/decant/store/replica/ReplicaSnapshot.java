@@ -5,6 +5,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -49,6 +50,18 @@ public interface ReplicaSnapshot extends AutoCloseable {
         List<Row> rows = new ArrayList<>();
         view.scan(shard, Key.first(range.from()), range.to(), (key, value) -> rows.add(view.row(shard, key, value)));
         return rows;
+    }
+
+    /** The entries that the log of such a folder has of a shard. */
+    static List<RowHead> entriesOf(DiskSnapshot disk, Shard shard) {
+        Snapshot whole = new Snapshot(disk, ReplicaState.read(shard.group(), disk), Unavailable::new);
+        List<RowHead> entries = new ArrayList<>();
+        whole.heldLogs()
+                .forEach(log -> whole.chunksOf(shard, log, 0, (last, chunk) -> {
+                    entries.addAll(chunk.heads());
+                    return true;
+                }));
+        return entries;
     }
 
     /** The shard's record, if that is what this entry of {@link Disk.Column#STATE} is. */

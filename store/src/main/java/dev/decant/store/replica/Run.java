@@ -246,6 +246,11 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public Traces traces() {
+        return new Traces(core, trimmer);
+    }
+
+    @Override
     public FileImages images() {
         return core.disk().images();
     }

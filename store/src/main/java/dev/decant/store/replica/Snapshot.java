@@ -119,14 +119,22 @@ final class Snapshot implements ReplicaSnapshot, LogView {
     /** Gives the position that it has reached. */
     private long addKeys(Shard shard, long log, long beyond, int most, List<Key> keys) {
         long[] reached = {beyond};
-        byte[] from = Layout.indexKey(shard, log, Math.max(beyond, trimmed.at(log)) + 1);
-        snapshot.scan(Disk.Column.LOG, from, Layout.indexKey(shard, log, vector.at(log) + 1), (key, nothing) -> {
-            reached[0] = Layout.lastNumber(key);
-            byte[] chunk = rows.require(Disk.Column.LOG, Layout.chunkKey(log, reached[0]), "an entry of its log");
-            Tagged.decode(LogChunk.class, chunk).beyond(beyond, reached[0]).forEach(it -> keys.add(it.key()));
+        chunksOf(shard, log, beyond, (last, chunk) -> {
+            reached[0] = last;
+            chunk.beyond(beyond, last).forEach(it -> keys.add(it.key()));
             return keys.size() < most;
         });
         return reached[0];
+    }
+
+    /** Like {@link #chunks}, for one shard. */
+    void chunksOf(Shard shard, long log, long beyond, BiPredicate<Long, LogChunk> visitor) {
+        byte[] from = Layout.indexKey(shard, log, Math.max(beyond, trimmed.at(log)) + 1);
+        snapshot.scan(Disk.Column.LOG, from, Layout.indexKey(shard, log, vector.at(log) + 1), (key, nothing) -> {
+            long last = Layout.lastNumber(key);
+            byte[] chunk = rows.require(Disk.Column.LOG, Layout.chunkKey(log, last), "an entry of its log");
+            return visitor.test(last, Tagged.decode(LogChunk.class, chunk));
+        });
     }
 
     @Override

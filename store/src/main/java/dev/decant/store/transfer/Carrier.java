@@ -145,7 +145,9 @@ final class Carrier {
                                             .map(it -> it.body().vector())
                                             .reduce(handover.keeperHad(), LogVector::raise));
                         }
-                        share(new Receipt(from, keeper, carried, keeperHad, receipt.site()));
+                        if (!handover.hasWithheld()) {
+                            share(new Receipt(from, keeper, carried, keeperHad, receipt.site()));
+                        }
                         return Async.done();
                     })
                     .thenApply(done -> handover.outcome());

@@ -1,8 +1,10 @@
 package dev.decant.store.transfer;
 
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
@@ -33,6 +35,12 @@ final class Handover {
     private final Shard keeper;
     private final HashRange range;
     private final BooleanSupplier wanted;
+    private final SettledMarkers settled;
+
+    /** A replica that need not have what its quorum has may have missed the markers up to this. */
+    private final long doubtedUpTo;
+
+    private boolean hasWithheld;
     private LogVector keeperHad = LogVector.EMPTY;
     private Outcome outcome = Outcome.DONE;
 
@@ -43,6 +51,16 @@ final class Handover {
         this.keeper = keeper;
         this.range = carry.from().range().within(keeper.range());
         this.wanted = wanted;
+        this.settled = new SettledMarkers(carry.sieve(), snapshot, carry.from(), KeySpan.of(range), bench.limits());
+        this.doubtedUpTo = carry.sieve()
+                .filter(it -> !carry.forQuorum() && Safeguard.LATE_CARRY_REVIVES_NOTHING.holds())
+                .map(Sieve::floor)
+                .orElse(0L);
+    }
+
+    /** Whether it has left out a row that a carry for the quorum may have to bring. */
+    boolean hasWithheld() {
+        return hasWithheld;
     }
 
     /** Covers the vectors of the replicas that took the writes, as of when they did. */
@@ -80,12 +98,20 @@ final class Handover {
                             for (long bytes = 0;
                                     rest.hasNext() && bytes < bench.limits().pageBytes(); ) {
                                 Optional<Row> row = snapshot.get(carry.from(), rest.next());
-                                row.ifPresent(rows::add);
+                                row.filter(it -> !settled.has(it)).ifPresent(rows::add);
                                 bytes += row.map(Pages::weightOf).orElse(0L);
                             }
                             return rows;
                         })
-                        .thenCompose(this::write));
+                        .thenCompose(rows -> rows.stream().anyMatch(it -> it.isRootedUpTo(doubtedUpTo))
+                                ? writeDoubting(rows)
+                                : write(rows)));
+    }
+
+    private CompletableFuture<Void> writeDoubting(List<Row> rows) {
+        return write(rows.stream().filter(it -> !it.isRootedUpTo(doubtedUpTo)).toList())
+                .thenCompose(written -> writeIfLacking(
+                        rows.stream().filter(it -> it.isRootedUpTo(doubtedUpTo)).toList()));
     }
 
     CompletableFuture<Void> whatIsLacking() {
@@ -93,21 +119,31 @@ final class Handover {
         KeySpan[] rest = {all};
         return Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
             KeySpan from = rest[0];
-            return paced(() -> Pages.page(
-                            snapshot, carry.from(), from, bench.limits().pageBytes()))
-                    .thenCompose(page -> {
-                        if (from.equals(all) && !page.rows().isEmpty()) {
-                            bench.ports()
-                                    .events()
-                                    .record(
-                                            Event.COMPARED_IN_FULL,
-                                            carry.from().storage(),
-                                            "with storage " + keeper.storage());
-                        }
-                        rest[0] = all.beyond(page.end());
-                        return writeIfLacking(page.rows());
-                    });
+            return paced(() -> page(from)).thenCompose(page -> {
+                if (from.equals(all) && !page.rows().isEmpty()) {
+                    bench.ports()
+                            .events()
+                            .record(Event.COMPARED_IN_FULL, carry.from().storage(), "with storage " + keeper.storage());
+                }
+                rest[0] = all.beyond(page.end());
+                return writeIfLacking(page.rows());
+            });
         });
+    }
+
+    private KeyPage page(KeySpan span) {
+        KeyPage page = Pages.page(snapshot, carry.from(), span, bench.limits().pageBytes());
+        return new KeyPage(page.rows().stream().filter(it -> !settled.has(it)).toList(), page.end());
+    }
+
+    /** The steps have brought the keeper every row from below the floor that was acknowledged. So one that it lacks was deleted, or never was. */
+    private boolean mayBeDeleted(Row row, List<Map<Key, RowHead>> held) {
+        boolean withholds = row.isRootedUpTo(doubtedUpTo)
+                && held.stream()
+                        .map(heads -> heads.get(row.key()))
+                        .noneMatch(head -> head != null && head.version().micros() > 0);
+        hasWithheld |= withholds;
+        return withholds;
     }
 
     private CompletableFuture<Void> writeIfLacking(List<Row> rows) {
@@ -125,6 +161,7 @@ final class Handover {
                         held.add(answer.body().heads().stream().collect(Collectors.toMap(RowHead::key, head -> head)));
                     }
                     return write(rows.stream()
+                            .filter(row -> !mayBeDeleted(row, held))
                             .filter(row -> held.stream()
                                     .map(heads -> heads.get(row.key()))
                                     .anyMatch(head -> head == null || !head.covers(row.head())))

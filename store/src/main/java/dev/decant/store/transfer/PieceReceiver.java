@@ -186,7 +186,8 @@ final class PieceReceiver {
                             rest.before(end).hashes().withinAny(ranges),
                             own.values().stream().map(Row::head).toList(),
                             rest.from(),
-                            end);
+                            end,
+                            verify.source().sieve());
                 })
                 .thenCompose(mend -> bench.quorums()
                         .peers()

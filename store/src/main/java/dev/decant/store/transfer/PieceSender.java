@@ -177,7 +177,13 @@ final class PieceSender {
                         rest,
                         bench.limits().carriedKeys());
         boolean mayHideNew = !send.from().equals(send.to().shard()) && !Safeguard.STABLE_FILL.holds();
-        Extent extent = scan(snapshot, send, rest, row -> packer.add(row, !mayHideNew && isNew.test(row)));
+        SettledMarkers settled = settledIn(snapshot, send, rest);
+        Extent extent = scan(
+                snapshot,
+                send,
+                rest,
+                settled,
+                row -> packer.add(row, (!mayHideNew && isNew.test(row)) || settled.mayDifferBySite(row)));
         packer.endStretch(extent.span.to());
 
         Shipment shipment = new Shipment(packer.parcels(), packer.pages());
@@ -201,7 +207,7 @@ final class PieceSender {
             long lastHash;
             long digest;
         };
-        Extent extent = scan(snapshot, send, rest, row -> {
+        Extent extent = scan(snapshot, send, rest, settledIn(snapshot, send, rest), row -> {
             // The first leaves are smaller, or one write would have each receiver read all of a small shard again.
             if (leaf.rows >= Math.min(bench.limits().leafRows(), 1 + leaves.size() / LEAVES_OF_EACH_SIZE)
                     && row.hash() != leaf.lastHash) {
@@ -216,7 +222,7 @@ final class PieceSender {
         leaves.add(new Leaf(extent.span.hashes().to(), leaf.digest));
         ShardRecord shard = snapshot.shard(send.from());
         Lineage lineage = lineageAt(snapshot.vector(), snapshot, send);
-        Source source = new Source(bench.run().self(), run, send.from(), shard.table());
+        Source source = new Source(bench.run().self(), run, send.from(), shard.table(), send.sieve());
         return new Digests(
                 new Verify(
                         send.to().shard(), source, leaves, lineage, send.pace(), extent.span.from(), extent.span.to()),
@@ -229,7 +235,12 @@ final class PieceSender {
         return send.from().equals(send.to().shard()) ? shard.lineage() : shard.mark(vector);
     }
 
-    private Extent scan(ReplicaSnapshot snapshot, Send send, KeySpan rest, Consumer<Glance> visitor) {
+    private SettledMarkers settledIn(ReplicaSnapshot snapshot, Send send, KeySpan rest) {
+        return new SettledMarkers(send.sieve(), snapshot, send.from(), rest, bench.limits());
+    }
+
+    private Extent scan(
+            ReplicaSnapshot snapshot, Send send, KeySpan rest, SettledMarkers settled, Consumer<Glance> visitor) {
         Workbench.requireFilled(snapshot.shard(send.from()));
         long[] rowsAndBytes = {0, 0};
         Key end = Pages.glance(
@@ -240,6 +251,9 @@ final class PieceSender {
                 row -> {
                     if (!row.isIntact()) {
                         throw Pages.badChecksum(send.from(), row.key());
+                    }
+                    if (settled.test(row)) {
+                        return;
                     }
                     rowsAndBytes[0]++;
                     rowsAndBytes[1] += row.bytes();
@@ -256,6 +270,8 @@ final class PieceSender {
             Map<Key, RowHead> surplus = new TreeMap<>();
             mend.heads().forEach(head -> surplus.put(head.key(), head));
             List<Row> lacking = new ArrayList<>();
+            SettledMarkers settled =
+                    new SettledMarkers(mend.sieve(), snapshot, mend.shard(), mend.span(), bench.limits());
             Key end = Pages.scan(
                     snapshot,
                     mend.shard(),
@@ -265,7 +281,7 @@ final class PieceSender {
                     row -> {
                         RowHead own = Pages.requireIntact(mend.shard(), row).head();
                         RowHead theirs = surplus.get(row.key());
-                        if (theirs == null || !theirs.covers(own)) {
+                        if (theirs == null ? !settled.has(row) : !theirs.covers(own)) {
                             lacking.add(row);
                         }
                         if (theirs != null && own.covers(theirs)) {

@@ -44,6 +44,7 @@ final class Salvage {
     private final List<ShardRecord> borrowed = new ArrayList<>();
     private boolean hasLooked;
     private boolean isReplaced;
+    private boolean hasKeptAFolder;
 
     private static final class Folder {
         final RemainsSnapshot rows;
@@ -51,7 +52,7 @@ final class Salvage {
         /** Sealed shards that have rows here, and wait for a mover. */
         final Set<Shard> unclaimed = new TreeSet<>();
 
-        final Map<Shard, List<Shard>> keepers = new HashMap<>();
+        final Map<Shard, Carry> purges = new HashMap<>();
         Outcome carried = Outcome.DONE;
 
         Folder(RemainsSnapshot rows) {
@@ -104,6 +105,10 @@ final class Salvage {
         return hasLooked && folders.isEmpty();
     }
 
+    boolean hasLeftNothing() {
+        return isDone() && !hasKeptAFolder;
+    }
+
     /** Those that have yet to be carried from. */
     Stream<Shard> shards() {
         return folders.stream()
@@ -119,7 +124,7 @@ final class Salvage {
     void purgeIsOrdered(Carry purge) {
         for (Folder folder : folders) {
             if (folder.unclaimed.remove(purge.from())) {
-                folder.keepers.put(purge.from(), purge.keepers());
+                folder.purges.put(purge.from(), purge);
             }
         }
     }
@@ -164,9 +169,9 @@ final class Salvage {
         if (Group.isCatalog(shard.group())) {
             return carryCatalog(from, shard);
         }
-        Optional<List<Shard>> keepers = run.shard(shard).state().isSealed()
-                ? Optional.ofNullable(from.keepers.remove(shard))
-                : Optional.of(List.of(shard));
+        boolean isSealed = run.shard(shard).state().isSealed();
+        Optional<Carry> purge = isSealed ? Optional.ofNullable(from.purges.remove(shard)) : Optional.empty();
+        Optional<List<Shard>> keepers = isSealed ? purge.map(Carry::keepers) : Optional.of(List.of(shard));
         return bench.work(
                         Optional.of(WorkPriority.REPAIR),
                         () -> Pages.page(from.rows, shard, KeySpan.of(shard.range()), 1))
@@ -179,7 +184,7 @@ final class Salvage {
                         return CompletableFuture.completedFuture(false);
                     }
                     return Async.forEach(keepers.get(), 1, keeper -> {
-                                Handover handover = handover(from, shard, keeper);
+                                Handover handover = handover(from, shard, keeper, purge.flatMap(Carry::sieve));
                                 return handover.whatIsLacking().thenRun(() -> count(from, handover));
                             })
                             .thenApply(carried -> true);
@@ -197,15 +202,15 @@ final class Salvage {
             return CompletableFuture.completedFuture(
                     Group.isOfBallots(shard.group()) ? hasNoJoinAhead : shard.group() != Group.CATALOG);
         }
-        Handover handover = handover(from, shard, shard);
+        Handover handover = handover(from, shard, shard, Optional.empty());
         return handover.loggedBeyond(run.vector()).thenApply(carried -> {
             count(from, handover);
             return true;
         });
     }
 
-    private Handover handover(Folder from, Shard shard, Shard keeper) {
-        Carry carry = new Carry(shard, List.of(keeper), false, WorkPriority.REPAIR, 0);
+    private Handover handover(Folder from, Shard shard, Shard keeper, Optional<Sieve> sieve) {
+        Carry carry = new Carry(shard, List.of(keeper), false, WorkPriority.REPAIR, 0).through(sieve);
         return new Handover(bench, from.rows, carry, keeper, run::isOpen);
     }
 
@@ -216,6 +221,7 @@ final class Salvage {
     /** A folder with a part that the disk would not give is left for the next run, or for an operator. */
     private CompletableFuture<Void> delete(Folder from) {
         if (from.rows.remains().mayHaveMore()) {
+            hasKeptAFolder = true;
             record(from, "is kept, as the disk cannot read all of it");
             folders.remove(from);
             return Async.done();

@@ -59,6 +59,7 @@ record ShardCopy(Workbench bench, Holder from, Optional<WorkPriority> pace, Bool
                 baseline,
                 !from.site().equals(bench.site()),
                 pace,
+                Optional.empty(),
                 0);
         return bench.errands().run(from, TransferCalls.SEND, send, wanted).thenAccept(sent -> {});
     }

@@ -83,7 +83,7 @@ public final class TransferCalls {
 
     private TransferCalls() {}
 
-    private static <Q extends Record> Call<Q, Outcome> errand(int code, String name, Lane lane, Class<Q> request) {
+    static <Q extends Record> Call<Q, Outcome> errand(int code, String name, Lane lane, Class<Q> request) {
         return new Call<>(code, name, Callee.REPLICA, lane, request, Outcome.class);
     }
 
@@ -135,6 +135,7 @@ public final class TransferCalls {
             @Tag(5) Optional<Baseline> baseline,
             @Tag(6) boolean forQuorum,
             @Tag(7) Optional<WorkPriority> pace,
+            @Tag(30) Optional<Sieve> sieve,
             @Tag(70) long chunk) {}
 
     /** @param logsAll the receivers also log the rows that no log of the sender has */
@@ -203,7 +204,8 @@ public final class TransferCalls {
             @Tag(1) Holder holder,
             @Tag(2) long run,
             @Tag(3) Shard shard,
-            @Tag(4) String table) {}
+            @Tag(4) String table,
+            @Tag(30) Optional<Sieve> sieve) {}
 
     /** @param lineage what the receiver has of this range, once it has all that the leaves stand for */
     public record Verify(
@@ -226,7 +228,8 @@ public final class TransferCalls {
             @Tag(3) List<HashRange> ranges,
             @Tag(4) List<RowHead> heads,
             @Tag(20) Key from,
-            @Tag(21) Key to) {
+            @Tag(21) Key to,
+            @Tag(30) Optional<Sieve> sieve) {
         KeySpan span() {
             return new KeySpan(from, to);
         }
@@ -252,13 +255,18 @@ public final class TransferCalls {
             @Tag(3) boolean forQuorum,
             @Tag(4) WorkPriority priority,
             @Tag(5) long bytesPerSecond,
-            @Tag(9) String site) {
+            @Tag(9) String site,
+            @Tag(30) Optional<Sieve> sieve) {
         public Carry(Shard from, List<Shard> keepers, boolean forQuorum, WorkPriority priority, long bytesPerSecond) {
-            this(from, keepers, forQuorum, priority, bytesPerSecond, "");
+            this(from, keepers, forQuorum, priority, bytesPerSecond, "", Optional.empty());
         }
 
         public Carry into(String host) {
-            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, host);
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, host, sieve);
+        }
+
+        public Carry through(Optional<Sieve> other) {
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, other);
         }
     }
 

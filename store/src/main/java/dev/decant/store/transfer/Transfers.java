@@ -79,6 +79,7 @@ public final class Transfers implements ShardCopier {
         Salvage salvage = new Salvage(bench);
         leftovers.put(run.self().id(), new Leftover(bench, carrier, salvage));
         ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
+        new Eraser(bench, salvage).serve(desk);
         desk.on(TransferCalls.SEND, new SentChunks(sender::send)::send);
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
         desk.on(TransferCalls.VERIFY, receiver::verify);

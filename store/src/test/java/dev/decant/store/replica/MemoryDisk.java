@@ -197,6 +197,11 @@ final class MemoryDisk implements Disks, Disk, Workers {
     }
 
     @Override
+    public CompletableFuture<Void> erase(List<Disk.Range> ranges) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public void reclaim(Column column, byte[] from, byte[] to) {}
 
     @Override

@@ -98,7 +98,7 @@ final class MirroredRows implements RowStore {
                         throw new RequestRefused(
                                 RequestRefused.Kind.CONFLICT,
                                 "table-not-upgraded",
-                                "a table takes conditions, patches and a ttl only once the upgrade has copied it");
+                                "a table takes conditions, patches, a ttl and collect only once the upgrade has copied it");
                     }
                 }));
     }

@@ -1,0 +1,237 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.catalog.CollectionBoard;
+import dev.decant.mover.catalog.CollectionBoard.Stage;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.rounds.Rounds;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.protocol.support.RecordCodec;
+import dev.decant.store.format.LogVector;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Takes each collecting move from the purge of its old copies to {@code erased}. It is no step of the move: it waits for every node
+ * and every feed, and later moves must not.
+ */
+public final class Erasures {
+    private static final MetadataPartition OPEN = MetadataPartition.everywhere("erasures");
+    private static final int JOBS_AT_ONCE = 8;
+
+    /** Most only wait for a retention to end, so the more there are, the more seldom each is looked at. */
+    private static final Duration REST_FOR_A_JOB = Duration.ofMillis(50);
+
+    /** Where this site's feeds of a table stand in a group, by their names. */
+    public interface FeedPositions {
+        CompletableFuture<Map<String, LogVector>> of(String table, long group);
+    }
+
+    /** @param target the id of the storage that the move made */
+    record Job(String target, String table, int incarnation, long floor) {
+        TableRef tableRef() {
+            return TableRef.of(table, incarnation);
+        }
+
+        StorageOwners.Owner owner() {
+            return new StorageOwners.Owner(table, incarnation);
+        }
+
+        /** The ids of one table's storages sort as their orders do. */
+        boolean follows(String storage) {
+            return storage.compareTo(target) < 0;
+        }
+
+        MetadataRow toRow() {
+            return new MetadataRow(
+                    target,
+                    1,
+                    RecordCodec.out()
+                            .text(table)
+                            .number(incarnation)
+                            .number(floor)
+                            .seal());
+        }
+
+        static Job of(MetadataRow row) {
+            return RecordCodec.read(row.value(), in -> new Job(row.key(), in.text(), in.integer(), in.number()));
+        }
+    }
+
+    private final Ports ports;
+    private final Settings settings;
+    private final Catalog catalog;
+    private final Copies copies;
+    private final Rounds rounds;
+    private final FeedPositions feeds;
+    private final Predicate<String> owns;
+    private final PeriodicTask routine;
+    private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> JOBS_AT_ONCE);
+    private final Set<Job> underWay = new HashSet<>();
+
+    /** Those whose tables have been read through, and the last that each was said to wait for. */
+    private final Set<Job> counted = new HashSet<>();
+
+    private final Map<Job, String> obstacles = new HashMap<>();
+    private int open;
+
+    public Erasures(Ports ports, Settings settings, Copies copies, FeedPositions feeds, Predicate<String> owns) {
+        this.ports = ports;
+        this.settings = settings;
+        this.catalog = new Catalog(ports, settings.limits());
+        this.copies = copies;
+        this.rounds =
+                MarkerCollection.roundsOf(ports, settings, copies.replicas().store());
+        this.feeds = feeds;
+        this.owns = owns;
+        this.routine = new PeriodicTask(
+                ports,
+                () -> open == 0
+                        ? settings.limits().placementPoll()
+                        : settings.limits().lately().plus(REST_FOR_A_JOB.multipliedBy(open)),
+                this::round);
+    }
+
+    public PeriodicTask routine() {
+        return routine;
+    }
+
+    static CompletableFuture<Void> list(MetadataStore metadata, Job job) {
+        return metadata.write(OPEN, List.of(job.toRow()));
+    }
+
+    /** It only begins the work, so that a large table holds up no other. */
+    private CompletableFuture<Void> round() {
+        return MetadataReads.all(ports.metadata()::poll, OPEN, settings.limits().partitionPageLines())
+                .thenAccept(rows -> {
+                    List<Job> own = rows.stream()
+                            .map(Job::of)
+                            .filter(it -> owns.test(it.target))
+                            .toList();
+                    Set<Job> all = new HashSet<>(own);
+                    open = own.size();
+                    counted.retainAll(all);
+                    obstacles.keySet().retainAll(all);
+                    own.stream()
+                            .filter(underWay::add)
+                            .toList()
+                            .forEach(job -> turns.pass(() -> attend(job)).whenComplete((done, failure) -> {
+                                underWay.remove(job);
+                                if (failure != null) {
+                                    report(job, Async.cause(failure));
+                                }
+                            }));
+                });
+    }
+
+    private void report(Job job, Throwable cause) {
+        PeriodicTask.reportIfBug(ports, job.table, cause);
+        String obstacle = String.valueOf(cause.getMessage());
+        if (!obstacle.equals(obstacles.get(job))) {
+            Async.bestEffort(boardOf(job)
+                    .noteObstacle(settings.site(), obstacle, ports.loop().wallMicros())
+                    .thenRun(() -> obstacles.put(job, obstacle)));
+        }
+    }
+
+    private CollectionBoard boardOf(Job job) {
+        return new CollectionBoard(ports.metadata(), job.target);
+    }
+
+    private CompletableFuture<Void> attend(Job job) {
+        return settings.ensureSites()
+                .thenCompose(sure -> catalog.load(job.table))
+                .thenCompose(facts -> {
+                    Optional<TableIncarnation> table = facts.incarnations().stream()
+                            .filter(it -> it.number() == job.incarnation)
+                            .findFirst();
+                    if (table.isEmpty()) {
+                        return copies.owners()
+                                .hasEnded(job.owner())
+                                .thenCompose(hasEnded -> hasEnded ? erase(job, List.of()) : Async.done());
+                    }
+                    List<Storage> left = table.get().storages(settings.sites());
+                    OrderRank top = table.get().top().rank();
+                    Storage target = new Storage(job.target, "", 1);
+                    if (!top.made(target) && !top.isAboveMakerOf(target)) {
+                        return Async.done();
+                    }
+                    if (left.stream().noneMatch(it -> job.follows(it.id()))) {
+                        return erase(
+                                job,
+                                Stream.concat(
+                                                table.get().primary().stream(),
+                                                table.get().everLive(settings.sites()).stream())
+                                        .distinct()
+                                        .toList());
+                    }
+                    boolean isUndone = left.stream().allMatch(it -> job.follows(it.id()));
+                    return isUndone ? close(job) : Async.done();
+                });
+    }
+
+    /** No site erases before all have checked, since another site's feed may read this one's logs. */
+    private CompletableFuture<Void> erase(Job job, List<Storage> remaining) {
+        CollectionBoard board = boardOf(job);
+        SiteErasure work = new SiteErasure(copies, feeds, job, routine::isStarted);
+        return board.read().thenCompose(read -> {
+            if (read.has(Stage.ERASED) || read.has(Stage.KEPT)) {
+                return board.settle().thenCompose(settled -> close(job));
+            }
+            List<String> unchecked = read.shortOf(Stage.CHECKED, settings.sites());
+            List<String> awaited = unchecked.isEmpty() ? read.shortOf(Stage.WIPED, settings.sites()) : unchecked;
+            if (!awaited.isEmpty() && !awaited.contains(settings.site())) {
+                return Async.done();
+            }
+            CompletableFuture<Stage> next = awaited.isEmpty()
+                    ? CompletableFuture.completedFuture(Stage.ERASED)
+                    : unchecked.isEmpty()
+                            ? rounds.finishAll(job.tableRef())
+                                    .thenCompose(finished -> work.wipe())
+                                    .thenApply(wiped -> Stage.WIPED)
+                            : check(job, work, remaining);
+            return next.thenCompose(stage -> board.record(stage, settings.site(), job.floor)
+                            .thenRun(() -> {
+                                if (stage == Stage.ERASED) {
+                                    ports.events().record(Event.MARKERS_ERASED, job.table, job.target);
+                                }
+                            }))
+                    .thenCompose(recorded -> erase(job, remaining));
+        });
+    }
+
+    private CompletableFuture<Stage> check(Job job, SiteErasure work, List<Storage> remaining) {
+        return work.countMarkers(counted.contains(job) ? List.of() : remaining).thenCompose(markers -> {
+            if (markers > 0) {
+                ports.events().record(Event.MARKERS_KEPT, job.table, job.target);
+                return CompletableFuture.completedFuture(Stage.KEPT);
+            }
+            counted.add(job);
+            return work.requireFeedsPassed().thenApply(passed -> Stage.CHECKED);
+        });
+    }
+
+    private CompletableFuture<Void> close(Job job) {
+        return ports.metadata().erase(OPEN, job.target, job.target, 1);
+    }
+}

@@ -1,0 +1,163 @@
+package dev.decant.sim.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.World;
+import dev.decant.sim.check.InvariantChecker.Owner;
+import dev.decant.sim.nodes.DiskImage;
+import dev.decant.sim.nodes.Folder;
+import dev.decant.sim.nodes.Member;
+import dev.decant.sim.nodes.SimulatedNode;
+import dev.decant.sim.store.Call;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.Standing;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.replica.ReplicaSnapshot;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Holds each collecting move to its word: once it is erased, no disk has what it was to drop. And it does come to an end. */
+public final class ErasureChecker {
+    private static final String BOARDS = "collections#";
+
+    private final InvariantChecker checker;
+    private final World world;
+
+    /** By the ids of the moves' targets, like the next two. */
+    private final Map<String, Order> orders = new TreeMap<>();
+
+    private final Set<String> ended = new HashSet<>();
+
+    /** As of just before the nodes were asked to erase. A disk that is put back later counts as a backup. */
+    private final Map<String, Map<Folder, Integer>> replacements = new HashMap<>();
+
+    ErasureChecker(InvariantChecker checker, World world) {
+        this.checker = checker;
+        this.world = world;
+        world.backend().onWrite(call -> world.check(() -> sent(call)));
+    }
+
+    private void sent(Call call) {
+        for (Fact.Reached step : call.steps()) {
+            if (step.order().collects()) {
+                orders.put(step.order().target().orElseThrow().id(), step.order());
+                checker.history(call.table()).collectionSent(step.order().markerFloor());
+            }
+        }
+        if (call.target() instanceof String partition && partition.startsWith(BOARDS)) {
+            String target = partition.substring(BOARDS.length());
+            String stage = ((MetadataRow) call.payload().get(0)).key().split(" ", -1)[0];
+            switch (stage) {
+                case "checked" ->
+                    replacements.computeIfAbsent(
+                            target,
+                            first -> members()
+                                    .map(Member::folder)
+                                    .collect(Collectors.toMap(it -> it, Folder::replacements)));
+                case "kept" -> ended.add(target);
+                case "erased" -> {
+                    if (ended.add(target)
+                            && !world.backend().isFenced(call.caller().site())) {
+                        expectErased(requireNonNull(orders.get(target)));
+                    }
+                }
+                default -> {}
+            }
+        }
+    }
+
+    private Stream<Member> members() {
+        return world.nodes().trios().all().stream().flatMap(it -> it.members().stream());
+    }
+
+    private void expectErased(Order order) {
+        Storage target = order.target().orElseThrow();
+        Owner owner = checker.ownerOf(target);
+        Map<Folder, Integer> before = replacements.getOrDefault(target.id(), Map.of());
+        members()
+                .filter(it -> !Group.isCatalog(it.id().group())
+                        && !world.backend().isFenced(it.node().site()))
+                .filter(it -> it.folder().replacements() == before.getOrDefault(it.folder(), 0))
+                .forEach(member -> member.folder().image().shards().stream()
+                        .map(ShardRecord::shard)
+                        .filter(it -> checker.ownerOf(it).table().equals(owner.table())
+                                && checker.ownerOf(it).incarnation() == owner.incarnation())
+                        .forEach(shard -> {
+                            List<?> left = tracesIn(
+                                    member.folder().image(),
+                                    shard,
+                                    shard.storage().compareTo(target.id()) < 0,
+                                    order.markerFloor());
+                            if (!left.isEmpty() && !isRemoved(member.node())) {
+                                throw new Violation(
+                                        "erased",
+                                        "move %s of %s is erased, but %s has %s in storage %s",
+                                        order.moveId(),
+                                        owner.table(),
+                                        member,
+                                        left,
+                                        shard.storage());
+                            }
+                        }));
+    }
+
+    private static List<?> tracesIn(DiskImage disk, Shard shard, boolean isOldCopy, long floor) {
+        return Stream.concat(
+                        disk.rows(shard, shard.range()).stream().filter(it -> isOldCopy || it.isMarkerUpTo(floor)),
+                        isOldCopy
+                                ? ReplicaSnapshot.entriesOf(disk, shard).stream()
+                                        .filter(it -> it.version().micros() <= floor)
+                                : Stream.empty())
+                .toList();
+    }
+
+    /** A dead node does not learn of its removal, so this looks for that on the catalog's disks. */
+    private boolean isRemoved(SimulatedNode node) {
+        Shard catalog = Shard.ofCatalog(Group.CATALOG);
+        return members()
+                .filter(it -> it.id().group() == Group.CATALOG)
+                .flatMap(it -> it.folder().image().rows(catalog, catalog.range()).stream())
+                .filter(it -> it.key().text().contains("standings")
+                        && it.key().text().endsWith(node.self().name()))
+                .anyMatch(it ->
+                        Tagged.decode(Standing.class, it.lineValue()).stage().isRemoved());
+    }
+
+    /** Once faults have ended and the feeds are read: a complaint about a move that made a primary and is not erased yet, or empty. */
+    public String unfinished(Map<String, Optional<Storage>> primaries) {
+        if (world.nodes().nodes().stream().anyMatch(it -> it.isDead() && !isRemoved(it))) {
+            return "";
+        }
+        return primaries.values().stream()
+                .flatMap(Optional::stream)
+                .filter(it -> orders.containsKey(it.id()) && !ended.contains(it.id()))
+                .findFirst()
+                .map(it -> "the move to %s is not erased, and waits for %s"
+                        .formatted(
+                                it,
+                                world.await(checker.deployment()
+                                        .remainingServers()
+                                        .get(0)
+                                        .ask(role -> role.moves()
+                                                .status(
+                                                        checker.ownerOf(it).table(),
+                                                        requireNonNull(orders.get(it.id()))
+                                                                .moveId()))
+                                        .thenApply(move -> move.waitingFor().orElse("nothing"))
+                                        .exceptionally(Throwable::getMessage))))
+                .orElse("");
+    }
+}

@@ -1,0 +1,107 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Shard;
+import dev.decant.store.replica.LocalReplica;
+import dev.decant.store.transfer.ErasureCalls.Erasure;
+import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Answers {@link ErasureCalls}, for one run of a replica. */
+final class Eraser {
+    private static final int MOST_REMEMBERED = 4096;
+    private static final Outcome ONE_ROW = new Outcome(0, 0, 1, 0);
+
+    private record Job(String target, List<Shard> shards) {}
+
+    private final Workbench bench;
+    private final LocalReplica run;
+    private final Salvage salvage;
+
+    /** Those that are under way or done. A new run does them again, as its disk may be another. */
+    private final Map<Job, CompletableFuture<Void>> jobs = new HashMap<>();
+
+    Eraser(Workbench bench, Salvage salvage) {
+        this.bench = bench;
+        this.run = bench.run();
+        this.salvage = salvage;
+    }
+
+    void serve(ErrandDesk desk) {
+        run.handlers().on(ErasureCalls.COPIES, (site, ask) -> CompletableFuture.completedFuture(copiesOf(ask.table())));
+        desk.on(ErasureCalls.COUNT_MARKERS, this::countMarkers);
+        desk.on(
+                ErasureCalls.FIND_UNREAD,
+                (ask, wanted) -> run.traces()
+                        .hasEntriesBeyond(ask.vector(), ask.shards(), ask.floor())
+                        .thenApply(has -> has ? ONE_ROW : Outcome.DONE));
+        desk.on(ErasureCalls.ERASE, (ask, wanted) -> eraseOnce(ask));
+    }
+
+    private TransferCalls.Inventory copiesOf(String table) {
+        List<TransferCalls.Held> held = run
+                .shards(it -> it.table().isEmpty() || it.table().equals(table))
+                .stream()
+                .map(it -> new TransferCalls.Held(it.shard(), it.state(), it.table()))
+                .toList();
+        return new TransferCalls.Inventory(run.vector(), held, false);
+    }
+
+    private CompletableFuture<Outcome> countMarkers(Erasure ask, BooleanSupplier wanted) {
+        Optional<WorkPriority> pace = Optional.of(WorkPriority.MOVE);
+        long[] count = {0};
+        return Async.forEach(ask.shards(), 1, shard -> {
+                    KeySpan[] rest = {KeySpan.of(shard.range())};
+                    return bench.coverQuorum(shard, pace, wanted)
+                            .thenCompose(covered -> Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
+                                Errands.requireWanted(wanted);
+                                return bench.read(pace, snapshot -> {
+                                            Workbench.requireFilled(snapshot.shard(shard));
+                                            return Pages.glance(
+                                                    snapshot,
+                                                    shard,
+                                                    rest[0],
+                                                    bench.limits().pieceBytes(),
+                                                    row -> count[0] += row.isMarkerUpTo(ask.floor()) ? 1 : 0);
+                                        })
+                                        .thenAccept(end -> rest[0] = rest[0].beyond(end));
+                            }));
+                })
+                .thenApply(counted -> new Outcome(0, 0, count[0], 0));
+    }
+
+    private CompletableFuture<Outcome> eraseOnce(Erasure ask) {
+        Job job = new Job(ask.target(), ask.shards());
+        if (jobs.size() > MOST_REMEMBERED) {
+            jobs.values().removeIf(CompletableFuture::isDone);
+        }
+        CompletableFuture<Void> work = jobs.get(job);
+        if (work == null || work.isCompletedExceptionally()) {
+            work = erase(ask);
+            jobs.put(job, work);
+        } else if (work.isDone()) {
+            return CompletableFuture.completedFuture(Outcome.DONE);
+        }
+        return work.thenApply(erased -> ONE_ROW);
+    }
+
+    /** The records of ballots name no key once they are done, but the files still have their earlier values. */
+    private CompletableFuture<Void> erase(Erasure ask) {
+        if (!salvage.hasLeftNothing()) {
+            throw new Unavailable("it may have a folder in aside/");
+        }
+        return run.cover(ask.vector(), bench.limits().callTimeout())
+                .thenCompose(covered -> Group.isOfBallots(run.self().id().group())
+                        ? run.traces().eraseDeleted(ask.shards())
+                        : run.traces().erase(ask.shards(), ask.floor()));
+    }
+}

@@ -1,0 +1,44 @@
+package dev.decant.store.transfer;
+
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Call.Callee;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tag;
+import dev.decant.store.port.Network.Lane;
+import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.util.List;
+
+/** The calls that follow a collecting move, once its old copies are purged. All but the first are {@link Errands}. */
+public final class ErasureCalls {
+    /** The shards of tables of that name, purged or not, and those whose table the replica does not know. */
+    public static final Call<AskCopies, TransferCalls.Inventory> COPIES =
+            new Call<>(110, "copies", Callee.VOTER, Lane.STREAM, AskCopies.class, TransferCalls.Inventory.class);
+
+    /** Its rows are the markers up to the floor that the site's quorum has in the shards. */
+    public static final Call<Erasure, Outcome> COUNT_MARKERS = errand(111, "count-markers");
+
+    /** It gives a row if the log has entries beyond the vector that are to be erased. */
+    public static final Call<Erasure, Outcome> FIND_UNREAD = errand(112, "find-unread");
+
+    /** It gives a row unless this run of the replica had done that erasure before. */
+    public static final Call<Erasure, Outcome> ERASE = errand(113, "erase");
+
+    private ErasureCalls() {}
+
+    private static Call<Erasure, Outcome> errand(int code, String name) {
+        return TransferCalls.errand(code, name, Lane.STREAM, Erasure.class);
+    }
+
+    public record AskCopies(@Tag(1) String table) {}
+
+    /**
+     * @param target the id of the storage that the collecting move made
+     * @param vector to find entries, a feed's position. To erase, what the replica must cover first
+     */
+    public record Erasure(
+            @Tag(1) String target,
+            @Tag(2) List<Shard> shards,
+            @Tag(3) long floor,
+            @Tag(4) LogVector vector) {}
+}
