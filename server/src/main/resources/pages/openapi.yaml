@@ -1083,7 +1083,7 @@ paths:
         - {$ref: "#/components/parameters/time"}
         - {name: dryRun, in: query, schema: {type: boolean}, description: Only check the call.}
       summary: Add a site
-      description: It needs every site, and the new one's nodes must be running. The site is `joining` until it holds its tables. It may be repeated, also without a body.
+      description: It needs every site, and may be repeated. The site is `joining` until it holds its tables. Without `nodes`, it gets those of its nodes that are running. If none is, the site is only listed as `joining`, for an hour, so call again once they run.
       x-role: operator
       requestBody:
         content:

@@ -15,6 +15,7 @@ import dev.decant.cluster.layout.StoreFiles;
 import dev.decant.cluster.layout.Template;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.cluster.layout.WholeFile;
+import dev.decant.server.FoundingPlan;
 import dev.decant.storage.StorageMain;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,7 @@ final class DeploymentWriter {
     private final Path revocation;
     private final Optional<EarlierRender> earlier;
     private final NodeNames names;
+    private final List<String> addedSites;
 
     /** For each host's control script: the name, role and port of its processes. */
     private final Map<String, List<String>> processesByHost = new LinkedHashMap<>();
@@ -55,6 +57,9 @@ final class DeploymentWriter {
         this.names = new NodeNames(out, listed);
         this.topology = file.topology()
                 .withRings(file.topology().rings().stream().map(names::name).toList());
+        this.addedSites = topology.remainingSites().stream()
+                .filter(site -> listed.filter(it -> !it.sites().contains(site)).isPresent())
+                .toList();
         listed.ifPresent(this::requireSameCatalogRing);
         listed.ifPresent(this::requireSameCluster);
         Path secrets = this.out.resolve("secrets");
@@ -118,7 +123,19 @@ final class DeploymentWriter {
     }
 
     List<String> advice() {
-        return names.advice();
+        return Stream.concat(names.advice().stream(), addedSites.stream().map(this::adviceOn))
+                .toList();
+    }
+
+    private String adviceOn(String addedSite) {
+        ServiceProcess first = topology.services().stream()
+                .filter(it -> it.site().equals(addedSite))
+                .findFirst()
+                .orElseThrow();
+        return "once it runs: decant site add %s --nodes %s"
+                .formatted(
+                        addedSite,
+                        folderOf(first.address()).resolve(first.name()).resolve(FoundingPlan.FILE));
     }
 
     /** Returns how many hosts there are. */

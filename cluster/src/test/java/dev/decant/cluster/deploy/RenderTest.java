@@ -84,8 +84,50 @@ class RenderTest {
                 .hasMessageContaining("10.0.0.3 is on none of the racks");
     }
 
-    private void render(String topology) throws IOException {
+    @Test
+    void hostsKeepTheirNamesAsOthersComeAndGoAndNoNameIsGivenTwice() throws IOException {
+        assertThat(render(TOPOLOGY)).isEmpty();
+
+        assertThat(render(TOPOLOGY.replace("\"10.0.0.{1..3}\"", "10.0.0.9, 10.0.0.3, 10.0.0.1")
+                        .replace("right: [", "right: [10.0.0.9, ")))
+                .containsExactly(
+                        "once it runs: decant node add home-main-4 --in home --ring main --address 10.0.0.9:7000",
+                        "home-main-2 on 10.0.0.2 is left out: drain and remove it before you switch it off");
+        assertThat(dir.resolve("out/hosts/10.0.0.2")).doesNotExist();
+        assertThat(node("10.0.0.9/home-main-4").node().rack()).isEqualTo("right");
+        assertThat(node("10.0.0.3/home-main-3").seeds())
+                .containsExactlyInAnyOrder("10.0.0.1:7000", "10.0.0.3:7000", "10.0.0.9:7000");
+
+        render(TOPOLOGY);
+        assertThat(node("10.0.0.2/home-main-5").node().rack()).isEqualTo("left");
+    }
+
+    @Test
+    void anAddedSitesNodesKnowTheOldSitesAndItsServersOnlyItsOwn() throws IOException {
+        render(TOPOLOGY);
+        Path server = dir.resolve("out/hosts/10.0.2.1/new-server-1");
+
+        assertThat(
+                        render(
+                                TOPOLOGY
+                                        + "  new: {rings: {main: [10.0.2.1]}, servers: {hosts: [10.0.2.1]}, movers: {hosts: [10.0.2.1]}}"))
+                .containsExactly("once it runs: decant site add new --nodes " + server.resolve(FoundingPlan.FILE));
+        assertThat(Json.read(Files.readAllBytes(server.resolve(FoundingPlan.FILE)), FoundingPlan.class)
+                        .nodes())
+                .contains(node("10.0.2.1/new-main-1").node());
+        assertThat(node("10.0.2.1/new-main-1").seeds()).contains("10.0.0.1:7000", "10.0.2.1:7000");
+        assertThat(Config.read(server.resolve("config.json")).store().seeds()).containsExactly("10.0.2.1:7000");
+    }
+
+    private StorageConfig node(String folder) throws IOException {
+        return StorageConfig.read(dir.resolve("out/hosts/" + folder + "/node.json"));
+    }
+
+    /** Gives its advice. */
+    private List<String> render(String topology) throws IOException {
         Path file = Files.writeString(dir.resolve("trial.yaml"), topology);
-        new DeploymentWriter(TopologyFile.read(file), dir.resolve("out")).write();
+        DeploymentWriter writer = new DeploymentWriter(TopologyFile.read(file), dir.resolve("out"));
+        writer.write();
+        return writer.advice();
     }
 }

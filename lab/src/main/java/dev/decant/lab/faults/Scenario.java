@@ -10,6 +10,7 @@ import dev.decant.lab.faults.scenario.Erasure;
 import dev.decant.lab.faults.scenario.GhostPromotion;
 import dev.decant.lab.faults.scenario.GivenUpNode;
 import dev.decant.lab.faults.scenario.GrowingRing;
+import dev.decant.lab.faults.scenario.LostRack;
 import dev.decant.lab.faults.scenario.NetworkScenarios;
 import dev.decant.lab.faults.scenario.NewMachines;
 import dev.decant.lab.faults.scenario.OrderedReads;
@@ -71,6 +72,7 @@ public enum Scenario {
     GROWING_RING(ScenarioClusterShape.RACKS, GrowingRing::run),
     NEW_MACHINES(ScenarioClusterShape.RACKS, NewMachines::run),
     GIVEN_UP_NODE(ScenarioClusterShape.RACKS, GivenUpNode::run),
+    LOST_RACK(ScenarioClusterShape.IMPATIENT, LostRack::run),
     NEW_CREDENTIALS(ScenarioClusterShape.SECURE, CredentialChange::run),
     OVERLOAD(ScenarioClusterShape.REPLICAS, Overload::run),
     SOAK(ScenarioClusterShape.REPLICAS, Soak::run),
@@ -88,13 +90,15 @@ public enum Scenario {
 
     /**
      * The soaks, the long lag and the wide ones are only larger runs of other scenarios, so the short form leaves them
-     * out. So it does new credentials, which restart a cluster of their own three times, and the growing ring, which needs much data.
+     * out. So it does new credentials, which restart a cluster of their own three times, the growing ring, which needs much data,
+     * and the lost rack, which needs twelve nodes.
      */
     public static List<Scenario> all(ScenarioLength form) {
         return List.of(values()).stream()
                 .filter(each -> form == ScenarioLength.LONG
                         || (each != NEW_CREDENTIALS
                                 && each != GROWING_RING
+                                && each != LOST_RACK
                                 && each != LONG_LAG
                                 && each != SOAK
                                 && each != SOAK_RINGS

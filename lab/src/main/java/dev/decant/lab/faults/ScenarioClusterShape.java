@@ -14,6 +14,8 @@ public enum ScenarioClusterShape {
     WIDE,
     /** Like {@link #REPLICAS}, on three racks, for scenarios that leave it on other machines. */
     RACKS,
+    /** Two sites with two nodes on each of three racks, where a silent node is soon replaced. */
+    IMPATIENT,
     /** Like {@link #REPLICAS}, with TLS and passwords on every connection. */
     SECURE,
     /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
@@ -22,6 +24,9 @@ public enum ScenarioClusterShape {
     SITES,
     /** Like {@link #REPLICAS}, but brought up by the release before this one. */
     LAST_RELEASE;
+
+    /** In {@link #IMPATIENT}. */
+    public static final Duration REPLACE_AFTER = Duration.ofSeconds(30);
 
     /** Empty if this release brings the cluster up. */
     Optional<EarlierRelease> release() {
@@ -48,6 +53,7 @@ public enum ScenarioClusterShape {
                         .servers(form.of(1, 2))
                         .movers(form.of(1, 2))
                         .sharedRing(true);
+            case IMPATIENT -> RACKS.shape(form).nodes(6).replaceAfter(REPLACE_AFTER);
             case RINGS -> shape.nodes(1).catalogRing(true);
             case SPARE_SITE ->
                 shape.sites(form.of(3, 4))

@@ -36,6 +36,8 @@ final class Silences {
         down.forEach(name ->
                 downFor.compute(name, (same, before) -> before == null ? Duration.ZERO : before.plus(sinceLastLook)));
         if (down.size() > 1 && down.size() * PARTS > members.size()) {
+            // Or the last few to return from a long outage would be replaced at once.
+            downFor.clear();
             return Set.of();
         }
         return downFor.entrySet().stream()

@@ -183,6 +183,12 @@ class ReplicaPlannerTest {
 
         site.silence(site.nodes().get(3));
         assertThat(silences.note(site.survey(), AFTER, AFTER)).isEmpty();
+
+        site.joinWithout(site.nodes().get(3));
+        assertThat(silences.note(site.survey(), AFTER, AFTER))
+                .as("the time of an outage does not count")
+                .isEmpty();
+        assertThat(silences.note(site.survey(), AFTER, AFTER)).hasSize(3);
     }
 
     @Test

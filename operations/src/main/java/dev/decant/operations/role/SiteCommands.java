@@ -12,30 +12,42 @@ import java.util.concurrent.CompletableFuture;
 
 /** An operator's order to add a site. It needs every site, and may be repeated. The new site's movers do the rest. */
 public record SiteCommands(StoreClient store, SiteRegistry sites) {
-    /** @param nodes none will do for a site that has been added already */
-    public CompletableFuture<Void> add(String site, List<NodeRef> nodes, boolean isDryRun) {
+    /** @param given its first nodes, or none to take those that are running. If there are none of those either, the site is only expected */
+    public CompletableFuture<Void> add(String site, List<NodeRef> given, boolean isDryRun) {
         SiteAdder adder = new SiteAdder(store);
         return sites.refresh().thenCompose(read -> store.readCharter()).thenCompose(charter -> {
             sites.requireNotRetired();
             requireUnused(site);
             if (charter.has(site)) {
-                return store.directory().nodes().thenAccept(listed -> requireAmong(site, nodes, listed));
+                return store.directory().nodes().thenAccept(listed -> requireAmong(site, given, listed));
             }
-            return sites.settle()
-                    .thenCompose(settled -> {
+            return (given.isEmpty() ? adder.findNodes(site) : CompletableFuture.completedFuture(given))
+                    .thenCompose(nodes -> sites.settle().thenCompose(settled -> {
                         requireUnused(site);
                         requireNoRetirement();
-                        return adder.check(site, nodes);
-                    })
-                    .thenCompose(newcomer -> isDryRun
-                            ? Async.done()
-                            : adder.number(newcomer).thenCompose(numbered -> {
-                                requireAmong(site, nodes, numbered.newcomer().nodes());
-                                requireAmong(site, numbered.newcomer().nodes(), nodes);
-                                return sites.announce(site, SiteFact.Stage.ADDED)
-                                        .thenCompose(known -> adder.enact(numbered));
-                            }));
+                        if (nodes.isEmpty()) {
+                            return isDryRun ? Async.done() : adder.expect(site);
+                        }
+                        return adder.check(site, nodes)
+                                .thenCompose(newcomer -> isDryRun ? Async.done() : admit(adder, newcomer, given));
+                    }));
         });
+    }
+
+    private CompletableFuture<Void> admit(SiteAdder adder, SiteAdder.Newcomer newcomer, List<NodeRef> given) {
+        String site = newcomer.site();
+        return adder.number(newcomer).thenCompose(numbered -> {
+            if (!given.isEmpty()) {
+                requireAmong(site, given, numbered.newcomer().nodes());
+                requireAmong(site, numbered.newcomer().nodes(), given);
+            }
+            return sites.announce(site, SiteFact.Stage.ADDED).thenCompose(known -> adder.enact(numbered));
+        });
+    }
+
+    /** The sites that were asked for before any of their nodes ran. */
+    public CompletableFuture<List<String>> expected() {
+        return new SiteAdder(store).expected();
     }
 
     private void requireUnused(String site) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Listing the sites, adding one, and retiring some for good. */
@@ -134,6 +135,14 @@ public record SiteRoutes(
     private CompletableFuture<Reply> list(int status, Optional<Instant> askedAt) {
         SiteFacts facts = settings.siteRegistry().facts();
         return Async.map(facts.all(), site -> repairs.agreementOf(site, askedAt).thenApply(it -> show(facts, site, it)))
+                .thenCombine(
+                        commands.expected(),
+                        (known, expected) -> Stream.concat(
+                                        known.stream(),
+                                        expected.stream()
+                                                .filter(it -> !facts.all().contains(it))
+                                                .map(it -> new ShownSite(it, "joining", null, null, List.of())))
+                                .toList())
                 .thenApply(sites -> Reply.json(status, new SiteList(facts.site(), sites, facts.awaited())));
     }
 

@@ -7,7 +7,7 @@ import dev.decant.store.format.NodeRef;
 import java.time.Duration;
 import java.util.List;
 
-/** Operators add the site that the cluster was founded without, often two at once, until one of them is told that it is done. */
+/** Operators add the site that the cluster was founded without, often two at once, of whom one names no nodes, until one of them is told that it is done. */
 final class SiteAdditions {
     private static final Duration TRY_EVERY = Duration.ofSeconds(5);
 
@@ -39,7 +39,8 @@ final class SiteAdditions {
             var server = world.random()
                     .pick(deployment.serversOf(
                             world.random().nextInt(world.sites().size() - 1)));
-            server.ask(role -> role.siteCommands().add(site, nodes, false)).whenComplete((added, failure) -> {
+            List<NodeRef> given = rivals == 1 ? nodes : List.of();
+            server.ask(role -> role.siteCommands().add(site, given, false)).whenComplete((added, failure) -> {
                 isAdded |= failure == null;
                 world.trace()
                         .note(

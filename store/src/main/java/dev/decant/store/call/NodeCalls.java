@@ -44,7 +44,17 @@ public final class NodeCalls {
     public static final Call<Nothing, Nothing> LEARN =
             new Call<>(87, "learn", Callee.NODE, Lane.CLIENT, Nothing.class, Nothing.class);
 
+    /** Tells a seed of a running node whose site has yet to be added. */
+    public static final Call<NodeRef, Nothing> KNOCK =
+            new Call<>(88, "knock", Callee.NODE, Lane.CLIENT, NodeRef.class, Nothing.class);
+
+    /** Gives the nodes that have knocked in the last seconds. */
+    public static final Call<Nothing, Knockers> KNOCKERS =
+            new Call<>(89, "knockers", Callee.NODE, Lane.CLIENT, Nothing.class, Knockers.class);
+
     private NodeCalls() {}
+
+    public record Knockers(@Tag(1) List<NodeRef> nodes) {}
 
     /** @param mustKeep whether the answer waits until the node has them on its disk */
     public record Successors(

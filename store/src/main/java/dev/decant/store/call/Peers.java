@@ -49,8 +49,13 @@ public final class Peers {
     }
 
     /** For a node of which only the address is known. */
+    public <Q extends Record, A extends Record> CompletableFuture<A> call(
+            String address, Call<Q, A> call, Q request, Duration timeout) {
+        return call(new NodeRef(address, site, "", "", address), call, request, timeout);
+    }
+
     public CompletableFuture<NodeCalls.Greeting> greet(String address, Duration timeout) {
-        return call(new NodeRef(address, site, "", "", address), NodeCalls.GREET, Call.NOTHING, timeout);
+        return call(address, NodeCalls.GREET, Call.NOTHING, timeout);
     }
 
     private <Q extends Record, A extends Record, R> CompletableFuture<R> send(

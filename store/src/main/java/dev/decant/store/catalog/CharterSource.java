@@ -21,6 +21,7 @@ public final class CharterSource {
     private Optional<Charter> known = Optional.empty();
     private @Nullable CompletableFuture<Charter> asking;
     private Consumer<Charter> listener = charter -> {};
+    private boolean isOutside;
 
     CharterSource(Network network, StoreAccess access, Duration timeout) {
         this.access = access;
@@ -34,6 +35,11 @@ public final class CharterSource {
 
     public Optional<Charter> known() {
         return known;
+    }
+
+    /** Whether it has found its cluster, and that has yet to add its site. */
+    public boolean isOutside() {
+        return isOutside;
     }
 
     /** By a fence, or by the configuration. That is never passed on, so a mistake in it can be undone. */
@@ -80,7 +86,8 @@ public final class CharterSource {
             throw new Unavailable(
                     "it has met cluster %016x, but belongs to %016x".formatted(charter.cluster(), expected));
         }
-        if (known.isEmpty() && !charter.has(access.site())) {
+        isOutside = known.isEmpty() && !charter.has(access.site());
+        if (isOutside) {
             throw new Unavailable("the cluster has no site %s, only %s: run decant site add"
                     .formatted(access.site(), String.join(", ", charter.sites())));
         }

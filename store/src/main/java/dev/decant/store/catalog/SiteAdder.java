@@ -13,11 +13,13 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -26,6 +28,10 @@ import java.util.stream.Stream;
 /** Gives a new site its number and its replicas. They are empty, and join as those of a site that has lost all its disks do. */
 public record SiteAdder(StoreClient store) {
     private static final MetadataPartition NEWCOMERS = MetadataPartition.everywhere("newcomers");
+    private static final MetadataPartition EXPECTED =
+            MetadataPartition.everywhere("expected-sites").keptFor(Duration.ofHours(1));
+    private static final Duration TIME_TO_KNOCK = Duration.ofSeconds(2);
+    private static final int PAGE_LINES = 1000;
     private static final int CALLS_AT_ONCE = 64;
 
     /**
@@ -40,6 +46,46 @@ public record SiteAdder(StoreClient store) {
 
     /** @param sites all up to the new one, in the order of their numbers */
     public record Numbered(Newcomer newcomer, List<String> sites) {}
+
+    /** The site's nodes that are running, as they have told the catalog's nodes here. */
+    public CompletableFuture<List<NodeRef>> findNodes(String site) {
+        Map<String, NodeRef> found = new TreeMap<>();
+        String ring = ringOf(charter().catalog(Group.CATALOG));
+        return Async.sleep(store.loop(), TIME_TO_KNOCK)
+                .thenCompose(slept -> store.nodes().inService(store.metadata()::read))
+                .thenCompose(all -> Async.forEach(
+                        all.stream()
+                                .filter(it -> it.ring().equals(ring)
+                                        && it.site().equals(store.access().site()))
+                                .toList(),
+                        CALLS_AT_ONCE,
+                        seed -> Async.bestEffort(store.quorums()
+                                .peers()
+                                .call(
+                                        seed,
+                                        NodeCalls.KNOCKERS,
+                                        Call.NOTHING,
+                                        store.limits().callTimeout())
+                                .thenAccept(heard -> heard.nodes().stream()
+                                        .filter(it -> it.site().equals(site))
+                                        .forEach(it -> found.put(it.name(), it))))))
+                .thenApply(asked -> List.copyOf(found.values()));
+    }
+
+    /** Notes a site none of whose nodes runs yet. It is only shown: nothing waits for it, and its name stays free. */
+    public CompletableFuture<Void> expect(String site) {
+        return store.metadata()
+                .write(EXPECTED, List.of(new MetadataRow(site, store.micros(), new byte[0])))
+                .thenCompose(written -> store.metadata().settle(EXPECTED, site, 1))
+                .thenAccept(settled -> {});
+    }
+
+    /** Those of the last hour, whether or not they have been added since. */
+    public CompletableFuture<List<String>> expected() {
+        return store.metadata()
+                .read(EXPECTED, "", PAGE_LINES)
+                .thenApply(lines -> lines.stream().map(MetadataRow::key).toList());
+    }
 
     /** Changes nothing. It refuses nodes that could not hold all groups, or are not running as described. */
     public CompletableFuture<Newcomer> check(String site, List<NodeRef> given) {

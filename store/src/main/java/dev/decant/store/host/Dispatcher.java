@@ -42,7 +42,9 @@ record Dispatcher(
     private CompletableFuture<byte[]> answer(ByteBuffer in) {
         RequestHead head = Tagged.decodeHead(RequestHead.class, in);
         if (head.replica().isEmpty()) {
-            if (head.code() != NodeCalls.GREET.code() && head.code() != NodeCalls.FOUND.code()) {
+            if (head.code() != NodeCalls.GREET.code()
+                    && head.code() != NodeCalls.FOUND.code()
+                    && head.code() != NodeCalls.KNOCK.code()) {
                 requireMember(head);
             }
             return own.find(head.code()).handle(head.site(), in).thenApply(body -> Tagged.encode(FROM_NODE, body));

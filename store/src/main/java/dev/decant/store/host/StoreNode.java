@@ -43,6 +43,7 @@ public final class StoreNode implements Network.Service {
     private final Map<ReplicaId, HostedReplica> hosted = new TreeMap<>();
     private final ReplacedFolders replaced;
     private final PlannedStop plannedStop;
+    private final Knocks knocks;
     private final PeriodicTask learning;
     private final PeriodicTask renewing;
     private final long startedAt;
@@ -102,6 +103,8 @@ public final class StoreNode implements Network.Service {
             return CompletableFuture.completedFuture(Call.NOTHING);
         });
         transfers.serve(own);
+        this.knocks = new Knocks(store, self);
+        knocks.serve(own);
         noted.ifPresent(this::recall);
     }
 
@@ -230,6 +233,7 @@ public final class StoreNode implements Network.Service {
     private CompletableFuture<Void> learn() {
         Directory directory = store.directory();
         hosted.values().forEach(HostedReplica::forgetWordOnceJoined);
+        knocks.knockIfOutside();
         return store.charters()
                 .get()
                 .thenCompose(charter -> {

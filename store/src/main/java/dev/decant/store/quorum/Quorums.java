@@ -138,10 +138,16 @@ public final class Quorums {
         final BiFunction<Holder, Integer, CompletableFuture<Answer<A>>> ask;
         final List<Answer<A>> answers = new ArrayList<>(Group.FULL_SEATS);
         final List<String> reasons = new ArrayList<>();
+        final boolean isRepeatable;
         int asked;
         int repeats;
         int postponements;
         long firstAnswerAt;
+        long firstUnfilledAt;
+        /** One bit for each seat that has lacked the shard. */
+        int unfilledSeats;
+
+        int resting;
         boolean hasLookedAgain;
         boolean isLooking;
 
@@ -152,6 +158,7 @@ public final class Quorums {
                 boolean isRepeatable,
                 BiFunction<Holder, Integer, CompletableFuture<Answer<A>>> ask) {
             this.repeats = isRepeatable ? 0 : MOST_REPEATS;
+            this.isRepeatable = isRepeatable;
             this.group = group;
             this.site = site;
             this.holders = holders;
@@ -165,7 +172,7 @@ public final class Quorums {
                 Async.call(() -> ask.apply(holder, turn))
                         .whenComplete((answer, failure) -> heard(holder, answer, failure));
             }
-            if (!quorum.isDone() && answers.size() + reasons.size() == holders.size()) {
+            if (!quorum.isDone() && resting == 0 && answers.size() + reasons.size() == holders.size()) {
                 if (!hasLookedAgain) {
                     askSuccessors();
                 } else if (!isLooking && isWorthRepeating()) {
@@ -225,6 +232,27 @@ public final class Quorums {
                         .toList());
                 askRest();
             });
+        }
+
+        /** A move goes on once two replicas have a shard. If one of those dies just then, the third needs a moment to copy it. */
+        void awaitFill(Holder holder) {
+            firstUnfilledAt = unfilledSeats == 0 ? loop.nanos() : firstUnfilledAt;
+            unfilledSeats |= 1 << holder.seat();
+            Duration waited = Duration.ofNanos(loop.nanos() - firstUnfilledAt);
+            if (waited.compareTo(limits.callTimeout()) < 0 && mayAnyHaveTheShard()) {
+                resting++;
+                loop.after(FIRST_REST.plus(waited.dividedBy(2)), () -> {
+                    resting--;
+                    if (!quorum.isDone()) {
+                        holders.add(holder);
+                        askRest();
+                    }
+                });
+            }
+        }
+
+        boolean mayAnyHaveTheShard() {
+            return !answers.isEmpty() || (Integer.bitCount(unfilledSeats) == 1 && reasons.size() < holders.size());
         }
 
         void fail() {
@@ -290,6 +318,11 @@ public final class Quorums {
                                 : String.valueOf(Async.cause(failure).getMessage()));
                 slow.passOver(holder);
                 groups.doubt(group.id());
+                if (isRepeatable
+                        && !quorum.isDone()
+                        && reasons.get(reasons.size() - 1).endsWith(ReplicaCalls.NOT_FILLED)) {
+                    awaitFill(holder);
+                }
                 if (reasons.size() == 1 && !quorum.isDone()) {
 
                     // Another may have been replaced and switched off, and then its call only times out.

@@ -54,7 +54,7 @@ final class ClientCalls {
         }
         if (record.state() != ShardState.FILLED) {
             throw new Unavailable("storage " + record.shard().storage() + " is not here: its shard is "
-                    + (record.state().isSealed() ? "sealed" : "not filled"));
+                    + (record.state().isSealed() ? "sealed" : ReplicaCalls.NOT_FILLED));
         }
     }
 

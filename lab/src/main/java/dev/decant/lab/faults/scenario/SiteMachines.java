@@ -6,6 +6,7 @@ import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
+import dev.decant.lab.load.Stats;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +113,10 @@ final class SiteMachines {
         return folders == null || folders.length == 0;
     }
 
+    /** Also in the short form. */
     static void expectNoFailure(ScenarioRun run, String when) {
-        run.expectServed(when, run.sample(), 1);
+        Stats stats = run.sample();
+        run.note(when + ": " + stats);
+        run.expect(stats.requests() > 0 && stats.failed() == 0, "requests failed " + when + ": " + stats);
     }
 }
