@@ -1,7 +1,7 @@
 // Shared by the cases about `decant upgrade`. Not a case itself.
 'use strict';
 const {fs, dir, cluster, execFileSync, spawn, must, promise, say, call, until, range} = require('./lib');
-const earlier = execFileSync('lab/earlier-release', ['8daf97dd'], {stdio: ['ignore', 'pipe', 'ignore']}).toString().trim();
+const release = commit => execFileSync('lab/earlier-release', [commit], {stdio: ['ignore', 'pipe', 'ignore']}).toString().trim();
 const children = new Set();
 process.on('exit', () => children.forEach(child => child.kill('SIGKILL')));
 
@@ -48,12 +48,12 @@ async function traffic(sites = cluster().sites) {
   const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/clients.json`, ...TABLES, ...isFilled ? [] : FILL, '--searching', '--rate=60',
     '--seconds=1500', `--until-file=${dir}/enough`, '--audit', `--windows=${dir}/windows.jsonl`, `--history=${dir}/history.bin`], line => / [1-9][\d,]* failed/.test(line) && say('clients:', line));
   await until(240, () => `no traffic: ${load.lines.at(-1)}`, () => load.lines.some(line => /^preloaded| at 60\/s/.test(line)));
-  return {async finish() {
+  return {async finish(mayFail = 0.01) {
     fs.writeFileSync(`${dir}/enough`, '');
     promise(await load.ended === 0, `the clients' record breaks a promise: ${load.lines.slice(-4).join(' ')}`);
     const total = load.lines.find(line => /^[\d,]+ requests, /.test(line)), [requests, failed] = total.match(/[\d,]+/g).map(it => +it.replaceAll(',', '')).filter((_, i) => i !== 1);
     say(total, load.lines.at(-1));
-    promise(requests > 0 && failed <= requests / 100, `documents were not served throughout: ${total}`);
+    promise(requests > 0 && failed <= requests * mayFail, `documents were not served throughout: ${total}`);
   }};
 }
 
@@ -103,4 +103,4 @@ async function copyOf(original, name, port) {
   return {...server, signal: signal => child.kill(signal)};
 }
 
-module.exports = {earlier, ready, copyOf, fillClientTables, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};
+module.exports = {get earlier() { return release('8daf97dd'); }, release, ready, copyOf, fillClientTables, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};

@@ -1579,7 +1579,7 @@ components:
         - {const: move-in-progress, title: "409", description: Another move of the table is not promoted yet.}
         - {const: too-many-copies, title: "409", description: "The table has 64 copies that are not purged. Wait, or expire earlier moves."}
         - {const: move-superseded, title: "409", description: A later order has taken over.}
-        - {const: old-copy-expired, title: "409", description: "It is too late to roll back, or the old copy is on the builders. Start a new move."}
+        - {const: old-copy-expired, title: "409", description: "It is too late to roll back. Start a new move."}
         - {const: cannot-finish, title: "409", description: "No batch is running, or the time asked for needs more than the greatest rate."}
         - {const: batch-exists, title: "409", description: A batch of that name has other moves.}
         - {const: no-destination, title: "409", description: No placement can take the tables.}

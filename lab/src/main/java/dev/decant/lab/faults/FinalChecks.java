@@ -60,7 +60,7 @@ final class FinalChecks {
         run.note("moves finished in %.1f s; meanwhile %s".formatted((System.nanoTime() - began) / 1e9, run.sample()));
     }
 
-    /** Looks into the storage nodes themselves. Writes that came late may leave rows until a second purge. */
+    /** Looks into the storage nodes themselves. A replica that was away is purged only after its return. */
     private void expectPurged(List<Sighting> sightings) {
         List<String> primaries = sightings.stream().map(Sighting::primary).toList();
         Set<String> retired = new HashSet<>();

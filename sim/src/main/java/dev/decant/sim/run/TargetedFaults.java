@@ -172,10 +172,7 @@ final class TargetedFaults implements FaultInjector {
                 : Optional.empty();
     }
 
-    /**
-     * Now and then all writes of a clock that is far ahead are stuck. Only so does one arrive above a purge's tombstones, which
-     * go above the rows that have come.
-     */
+    /** Now and then all writes of a clock that is far ahead are stuck, so that one arrives late and above every other version. */
     private boolean isJammed(Machine caller) {
         if (!world.backend().hasParked()) {
             jammed.clear();
