@@ -105,6 +105,7 @@ public final class NodeKeeper {
                 .flatMap(it -> it.latestIn(survey.site()).stream())
                 .filter(it -> !it.admitted() && !survey.isDown(it.node()))
                 .toList();
+        RingGauges.post(store, survey);
         lookedAt = store.loop().nanos();
         seen = survey.standings();
         nodes = survey.nodes().size();

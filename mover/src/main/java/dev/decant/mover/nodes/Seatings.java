@@ -4,7 +4,6 @@ import dev.decant.mover.groups.PlacementGroups;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
-import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -14,10 +13,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out where a placement's groups are, and how full and how busy their machines. Those who ask within seconds share an answer. */
@@ -77,27 +77,57 @@ public final class Seatings {
         }
         return store.nodes()
                 .standings(store.metadata()::poll)
-                .thenCompose(standings -> reports.ask(ring.stream()
-                        .filter(it -> counts(it.site())
-                                && groups.get(0).isIn(it.site())
-                                && standings.of(it).stage().takesReplicas())
-                        .toList()))
-                .thenCompose(heard -> reports.readDoubtful(groups, this::counts, heard)
-                        .thenApply(read -> measured(
-                                groups.stream().map(store.directory()::remember).toList(), heard)));
+                .thenCompose(standings -> gauge(
+                        groups,
+                        ring.stream()
+                                .filter(it -> counts(it.site())
+                                        && groups.get(0).isIn(it.site())
+                                        && standings.of(it).stage().takesReplicas())
+                                .toList()))
+                .thenApply(gauges -> measured(
+                        groups.stream().map(store.directory()::remember).toList(), gauges));
+    }
+
+    /** Another site that has many nodes, and has posted nothing of them, passes for silent. */
+    private CompletableFuture<List<RingGauges>> gauge(List<Group> groups, List<NodeRef> nodes) {
+        Map<String, Long> bySite = nodes.stream().collect(Collectors.groupingBy(NodeRef::site, Collectors.counting()));
+        Predicate<String> isLarge = site -> bySite.getOrDefault(site, 0L) > RingGauges.MOST_ASKED;
+        CompletableFuture<Map<String, RingGauges>> read =
+                bySite.keySet().stream().anyMatch(isLarge)
+                        ? RingGauges.posted(store, nodes.get(0).ring())
+                        : CompletableFuture.completedFuture(Map.of());
+        return read.thenCompose(posted -> {
+            Predicate<String> isAsked = site -> counts(site)
+                    && (!isLarge.test(site) || (site.equals(store.access().site()) && !posted.containsKey(site)));
+            return reports.ask(
+                            nodes.stream().filter(it -> isAsked.test(it.site())).toList())
+                    .thenCompose(heard -> reports.readDoubtful(groups, isAsked, heard)
+                            .thenApply(looked -> Stream.concat(
+                                            Stream.of(RingGauges.of(heard.values())),
+                                            posted.entrySet().stream()
+                                                    .filter(it -> isLarge.test(it.getKey()))
+                                                    .map(Map.Entry::getValue))
+                                    .toList()));
+        });
     }
 
     private boolean counts(String site) {
         return !store.charters().shutsOut(site);
     }
 
-    private Seating measured(List<Group> groups, Map<String, NodeCalls.Report> heard) {
+    private Seating measured(List<Group> groups, List<RingGauges> gauges) {
+        Map<String, RingGauges.OfNode> heard = new HashMap<>();
+        Map<Long, Long> bytes = new HashMap<>();
+        for (RingGauges some : gauges) {
+            some.nodes().forEach(it -> heard.put(it.name(), it));
+            some.groups().forEach(it -> bytes.merge(it.id(), it.bytes(), Math::max));
+        }
         Seating.Host usual = new Seating.Host(
                 "",
                 "",
-                mean(heard, NodeCalls.Report::usedBytes),
-                mean(heard, NodeCalls.Report::freeBytes),
-                mean(heard, NodeCalls.Report::rowsPerSecond),
+                mean(heard, RingGauges.OfNode::usedBytes),
+                mean(heard, RingGauges.OfNode::freeBytes),
+                mean(heard, RingGauges.OfNode::rowsPerSecond),
                 false);
         List<Seating.Seats> all = new ArrayList<>();
         for (Group group : groups) {
@@ -105,17 +135,9 @@ public final class Seatings {
                     .filter(this::counts)
                     .flatMap(it -> group.latestIn(it).stream())
                     .toList();
-            long bytes = holders.stream()
-                    .flatMap(holder ->
-                            Optional.ofNullable(heard.get(holder.node().name()))
-                                    .flatMap(it -> it.of(holder.id()))
-                                    .stream())
-                    .mapToLong(NodeCalls.ReplicaReport::bytes)
-                    .max()
-                    .orElse(0);
             all.add(new Seating.Seats(
                     group.id(),
-                    bytes,
+                    bytes.getOrDefault(group.id(), 0L),
                     holders.stream()
                             .map(it -> hostOf(it.node(), heard.get(it.node().name()), usual))
                             .toList()));
@@ -123,7 +145,7 @@ public final class Seatings {
         return new Seating(all, !heard.isEmpty());
     }
 
-    private static Seating.Host hostOf(NodeRef node, NodeCalls.@Nullable Report report, Seating.Host usual) {
+    private static Seating.Host hostOf(NodeRef node, RingGauges.@Nullable OfNode report, Seating.Host usual) {
         return report == null
                 ? new Seating.Host(
                         node.name(), node.site(), usual.usedBytes(), usual.freeBytes(), usual.rowsPerSecond(), false)
@@ -131,7 +153,7 @@ public final class Seatings {
                         node.name(), node.site(), report.usedBytes(), report.freeBytes(), report.rowsPerSecond(), true);
     }
 
-    private static long mean(Map<String, NodeCalls.Report> heard, ToLongFunction<NodeCalls.Report> figure) {
+    private static long mean(Map<String, RingGauges.OfNode> heard, ToLongFunction<RingGauges.OfNode> figure) {
         return (long) heard.values().stream().mapToLong(figure).average().orElse(0);
     }
 }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.row.Storage;
+import dev.decant.store.call.NodeCalls;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -44,6 +47,42 @@ class ChoosingGroupsTest {
         assertThat(store.ask(role -> role.moves().status("early", early.id())).step())
                 .isEqualTo(Step.CREATED);
         store.end();
+    }
+
+    @Test
+    void aServerAsksNoNodeOfALargeRingAndStillAvoidsAFullOne() {
+        StoreWorld store = new StoreWorld(
+                1,
+                new SimulatedStore.Shape(
+                        Map.of("catalog", 1, "hot", 27, "cold", 1), Duration.ofSeconds(10), StoreLimits.STANDARD),
+                Limits.STANDARD,
+                "east",
+                "west");
+        store.node("west-hot1").drive().setCrowded(true);
+        store.world().runFor(Duration.ofSeconds(25));
+        List<String> asked = new ArrayList<>();
+        store.world()
+                .nodes()
+                .network()
+                .intercept(it -> it.caller().equals(store.server("east").machine())
+                        && it.call().kind().equals(NodeCalls.REPORT)
+                        && !asked.add(it.address()));
+
+        store.create("t", "hot", 16);
+
+        assertThat(asked).isEmpty();
+        Storage made = store.ask(role -> role.tables().describe("t")).primary().orElseThrow();
+        assertThat(made.runs().stream()
+                        .map(run -> store.world()
+                                .await(store.world()
+                                        .nodes()
+                                        .clientIn(0)
+                                        .directory()
+                                        .group(run.group())))
+                        .flatMap(group -> group.holders().stream())
+                        .map(holder -> holder.node().name()))
+                .contains("west-hot27")
+                .doesNotContain("west-hot1");
     }
 
     @Test
