@@ -76,9 +76,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
 
     /** The rows of tables are only passed through, but for those of one hash, which clients list again and again. */
     private boolean isWorthCaching(Database database) {
-        return column != Column.ROWS
-                || database.profile() == DiskProfile.CATALOG
-                || Arrays.mismatch(from, to) >= BYTES_UP_TO_KEY;
+        return column != Column.ROWS || database.profile().hasLines() || Arrays.mismatch(from, to) >= BYTES_UP_TO_KEY;
     }
 
     private void visit(

@@ -47,7 +47,7 @@ final class RocksDisk implements Disk {
         this.noteAtOpening = proof.note();
         this.threads = threads;
         this.activity = activity;
-        this.hasTables = database.profile() != DiskProfile.CATALOG;
+        this.hasTables = !database.profile().hasLines();
         this.writer = new SyncWriter(database, proof, room, activity);
         this.staging = new Staging(database, writer, threads.chores(), activity);
         this.reclaimer = new SpaceReclaimer(database, writer);

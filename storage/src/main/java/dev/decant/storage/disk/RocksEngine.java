@@ -45,7 +45,10 @@ final class RocksEngine implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger("rocksdb");
 
     /** Leases alone fill it. A large one would take an idle node's memory, and have scans pass many deleted rows. */
-    private static final long CATALOG_BUFFER_BYTES = 2 << 20;
+    private static final long LEASES_BUFFER_BYTES = 2 << 20;
+
+    /** Every fourth one has a whole level written again. With small ones a batch of moves outruns that. Journal 2120. */
+    private static final long CATALOG_BUFFER_BYTES = 16 << 20;
 
     private static final long REFILL_MICROS = 10_000;
 
@@ -74,6 +77,7 @@ final class RocksEngine implements AutoCloseable {
     };
 
     private final ColumnFamilyOptions own;
+    private final ColumnFamilyOptions leases;
     private final ColumnFamilyOptions catalog;
     private final ColumnFamilyOptions hot;
     private final ColumnFamilyOptions cold;
@@ -82,7 +86,9 @@ final class RocksEngine implements AutoCloseable {
         cache = new LRUCache(memoryBytes, -1, false, 0.5);
         buffers = new WriteBufferManager(memoryBytes / 2, cache, false);
         bufferBytes = Math.min(FILE_BYTES, memoryBytes / 8);
-        catalog = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10).setWriteBufferSize(CATALOG_BUFFER_BYTES);
+        leases = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10).setWriteBufferSize(LEASES_BUFFER_BYTES);
+        catalog = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10)
+                .setWriteBufferSize(Math.min(bufferBytes, CATALOG_BUFFER_BYTES));
         hot = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10);
         cold = columnOptions(CompressionType.ZSTD_COMPRESSION, 64 << 10).setCompressionOptions(quickest);
         own = columnOptions(CompressionType.NO_COMPRESSION, 8 << 10).setMergeOperator(sum);
@@ -129,6 +135,7 @@ final class RocksEngine implements AutoCloseable {
 
     ColumnFamilyOptions optionsOf(Column column, DiskProfile profile) {
         return switch (profile) {
+            case LEASES -> leases;
             case CATALOG -> catalog;
             case HOT -> hot;
             case COLD -> column == Column.ROWS ? cold : hot;
@@ -183,7 +190,7 @@ final class RocksEngine implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(own, catalog, hot, cold, log, pace, quickest, sum, filter, buffers, cache)
+        List.of(own, leases, catalog, hot, cold, log, pace, quickest, sum, filter, buffers, cache)
                 .forEach(AbstractNativeReference::close);
     }
 }

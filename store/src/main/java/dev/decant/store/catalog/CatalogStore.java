@@ -260,6 +260,11 @@ final class CatalogStore implements MetadataStore {
                 .flatMap(it -> it.answers.join().stream())
                 .map(Answer::body)
                 .toList();
+        if (!pages.isEmpty() && pages.stream().allMatch(pages.get(0)::equals)) {
+            // Each replica has hidden what its erasures cover.
+            pages.get(0).rows().forEach(CatalogStore::intact);
+            return CompletableFuture.completedFuture(pages.get(0));
+        }
         Optional<Key> next = pages.stream().flatMap(it -> it.next().stream()).min(Comparator.naturalOrder());
         Map<Key, Row> merged = new TreeMap<>();
         pages.stream()

@@ -98,13 +98,28 @@ public final class LineKeeper {
     private Reading<Lines.Page> read(ReplicaSnapshot snapshot, Lines.Read read, long now, long longAgo) {
         Key start = Lines.start(read.partition());
         Sieve sieve = new Sieve(now, read.isFleeting() ? now : longAgo);
-        List<Row> rows = sieve.erasures(snapshot, start);
+        Key first = Lines.key(start, read.from());
+        // Most reads are of a whole small partition, where a second scan would cost as much as the first.
+        boolean isOneScan = read.from().isEmpty();
+        List<Row> rows = isOneScan ? new ArrayList<>() : erasures(snapshot, start);
         var page = new Object() {
+            boolean isPastErasures;
             int values;
             long bytes;
             Optional<Key> next = Optional.empty();
+
+            void passErasures() {
+                if (!isPastErasures) {
+                    isPastErasures = true;
+                    sieve.turnTo(rows);
+                }
+            }
         };
-        snapshot.scan(shard, Lines.key(start, read.from()), start.hash() + 1, row -> {
+        snapshot.scan(shard, isOneScan ? start : first, start.hash() + 1, row -> {
+            if (!page.isPastErasures && row.key().compareTo(first) < 0) {
+                return rows.add(row);
+            }
+            page.passErasures();
             if (!row.key().text().startsWith(start.text())) {
                 return false;
             }
@@ -119,7 +134,16 @@ public final class LineKeeper {
             }
             return true;
         });
+        page.passErasures();
         return new Reading<>(new Lines.Page(rows, page.next), sieve.dead);
+    }
+
+    /** A partition's erasures of ranges. */
+    private List<Row> erasures(ReplicaSnapshot snapshot, Key start) {
+        List<Row> found = new ArrayList<>();
+        Key end = Lines.key(start, "");
+        snapshot.scan(shard, start, start.hash() + 1, row -> row.key().compareTo(end) < 0 && found.add(row));
+        return found;
     }
 
     /** Reads find most dead rows. This finds those of the partitions that nobody reads any more. */
@@ -145,7 +169,7 @@ public final class LineKeeper {
         for (Row row : rows) {
             if (!Lines.partitionOf(row.key()).equals(partition)) {
                 partition = Lines.partitionOf(row.key());
-                sieve.erasures(snapshot, Lines.start(partition));
+                sieve.turnTo(erasures(snapshot, Lines.start(partition)));
             }
             if (!Lines.Extent.of(row).isRange()) {
                 sieve.keeps(row);
@@ -177,17 +201,13 @@ public final class LineKeeper {
             this.surelyPast = surelyPast;
         }
 
-        /** Turns to a partition, and gives those of its erasures of ranges that no other makes needless. */
-        List<Row> erasures(ReplicaSnapshot snapshot, Key start) {
-            List<Row> found = new ArrayList<>();
-            Key end = Lines.key(start, "");
-            snapshot.scan(shard, start, start.hash() + 1, row -> row.key().compareTo(end) < 0 && found.add(row));
+        /** Turns to the partition that has these erasures of ranges, and removes those that have ended or are needless. */
+        void turnTo(List<Row> found) {
             erased = found.stream()
                     .filter(row -> row.lineEndMicros() > now)
                     .map(Lines.Extent::of)
                     .toList();
             found.removeIf(row -> !keeps(row));
-            return found;
         }
 
         boolean keeps(Row row) {
