@@ -15,9 +15,16 @@ record HeapSizing(ClusterShape shape, MachineResources machine) {
 
     JvmSize of(ServiceProcess service) {
         int count = shape.serversAndMovers();
-        int most = service.kind() == ServiceProcess.Kind.SERVER ? 256 : 768;
-        return new JvmSize(
-                clamp(machine.memoryMiB() / 12 / count, 192, most), clamp(machine.cores() / count, 2, 4), isFrugal());
+        // However many servers there are, a mover has thousands of tables under way.
+        int heap = service.kind() == ServiceProcess.Kind.SERVER
+                ? clamp(machine.memoryMiB() / 12 / count, 192, 256)
+                : clamp(
+                        machine.memoryMiB()
+                                / 12
+                                / Math.min(count, 2 * shape.siteNames().size() * Math.max(1, shape.movers())),
+                        192,
+                        768);
+        return new JvmSize(heap, clamp(machine.cores() / count, 2, 4), isFrugal());
     }
 
     JvmSize link() {

@@ -53,7 +53,9 @@ public final class Load implements AutoCloseable {
     private static final int AUDIT_PAGE = 500;
     private static final int READ_BACK_BATCH = 50;
     private static final int SERVERS_ASKED = 4;
-    private static final int CREATIONS_AT_ONCE = 256;
+    private static final int CREATIONS_AT_ONCE = 512;
+    private static final int LEAST_CREATIONS_AT_ONCE = 12;
+    private static final int TURNS_OF_A_WAVE = 4;
     private static final Duration BETWEEN_AUDITS = Duration.ofSeconds(1);
 
     private final List<Table> tables;
@@ -110,17 +112,33 @@ public final class Load implements AutoCloseable {
 
     /** The same, for only these sites. */
     public void createTables(List<Client> where) {
-        RetryingCalls.forEach(shared(), CREATIONS_AT_ONCE, index -> {
-            Table table = tables.get(index);
-            String shape = "{\"placement\":\"%s\",\"shards\":%d}".formatted(table.placement(), table.shards());
-            return RetryingCalls.until(() -> where.get(index % where.size())
-                    .site()
-                    .call("PUT", path(index), shape)
-                    .thenApply(answer -> unless(answer.ok(), answer)));
-        });
+        // All shares together ask no more of the catalog than one load would, and order no more than its movers soon
+        // finish.
+        List<Integer> own = shared().toList();
+        int atOnce = (int)
+                Math.max(LEAST_CREATIONS_AT_ONCE, (long) CREATIONS_AT_ONCE * own.size() / Math.max(1, tables.size()));
+        int wave = atOnce * TURNS_OF_A_WAVE;
+        List<Integer> ordered = List.of();
+        for (int from = 0; from < own.size(); from += wave) {
+            List<Integer> next = own.subList(from, Math.min(from + wave, own.size()));
+            RetryingCalls.forEach(next.stream(), atOnce, index -> order(where.get(index % where.size()), index));
+            awaitPrimaries(where, ordered, atOnce);
+            ordered = next;
+        }
+        awaitPrimaries(where, ordered, atOnce);
+    }
+
+    private CompletableFuture<Void> order(Client client, int index) {
+        Table table = tables.get(index);
+        String shape = "{\"placement\":\"%s\",\"shards\":%d}".formatted(table.placement(), table.shards());
+        return RetryingCalls.until(
+                () -> client.site().call("PUT", path(index), shape).thenApply(answer -> unless(answer.ok(), answer)));
+    }
+
+    private void awaitPrimaries(List<Client> where, List<Integer> ordered, int atOnce) {
         RetryingCalls.forEach(
-                shared(),
-                CREATIONS_AT_ONCE,
+                ordered.stream(),
+                atOnce,
                 index -> CompletableFuture.allOf(where.stream()
                         .map(client -> RetryingCalls.until(() -> client.site()
                                 .call("GET", path(index), "")
