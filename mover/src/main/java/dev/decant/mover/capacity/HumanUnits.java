@@ -1,7 +1,7 @@
 package dev.decant.mover.capacity;
 
+import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.Locale;
 
 /** Sizes and times, as roughly as a person wants them. */
 public final class HumanUnits {
@@ -11,9 +11,8 @@ public final class HumanUnits {
 
     public static String bytes(long bytes) {
         int power = (Long.toString(bytes).length() - 1) / 3;
-        return power == 0
-                ? bytes + " B"
-                : String.format(Locale.ROOT, "%.1f %cB", bytes / Math.pow(1000, power), PREFIXES.charAt(power - 1));
+        long tenths = Math.round(10.0 * bytes / Math.pow(1000, power));
+        return power == 0 ? bytes + " B" : BigDecimal.valueOf(tenths, 1) + " " + PREFIXES.charAt(power - 1) + "B";
     }
 
     public static String roughly(Duration time) {

@@ -53,13 +53,34 @@ public final class GroupCapacity implements Capacity {
     }
 
     @Override
-    public CompletableFuture<Long> roughSize(Storage storage) {
-        if (storage.runs().isEmpty()) {
-            return size(storage);
+    public CompletableFuture<long[]> roughSizes(List<Storage> storages) {
+        long[] bytes = new long[storages.size()];
+        List<List<Integer>> calls = new ArrayList<>();
+        Map<Long, List<Integer>> filling = new HashMap<>();
+        for (int i = 0; i < bytes.length; i++) {
+            long group = Shard.of(storages.get(i), 0).group();
+            List<Integer> call = filling.get(group);
+            if (call == null || call.size() == SHARDS_PER_CALL) {
+                call = new ArrayList<>();
+                filling.put(group, call);
+                calls.add(call);
+            }
+            call.add(i);
         }
-        Shard first = Shard.of(storage, 0);
-        return sizes.join(first.group(), first).thenApply(all ->
-                (long) (all.getOrDefault(first, 0L) / first.range().fraction()));
+        // A group has one call at a time, more or less, so that none waits out its timeout behind the others.
+        return Async.forEach(calls, Math.min(CALLS_AT_ONCE, filling.size()), call -> {
+                    List<Shard> firsts = call.stream()
+                            .map(it -> Shard.of(storages.get(it), 0))
+                            .toList();
+                    return sizesOf(firsts.get(0).group(), firsts).thenAccept(all -> {
+                        for (int i = 0; i < call.size(); i++) {
+                            Shard first = firsts.get(i);
+                            bytes[call.get(i)] = (long)
+                                    (all.getOrDefault(first, 0L) / first.range().fraction());
+                        }
+                    });
+                })
+                .thenApply(asked -> bytes);
     }
 
     private CompletableFuture<Map<Shard, Long>> sizesOf(long group, List<Shard> shards) {

@@ -30,13 +30,13 @@ public final class PlanProposal {
                         .mapToObj(run -> Group.nameOf(to.runs().get(run).group()) + ":" + to.shardsInRun(run))
                         .collect(Collectors.joining(",", "groups=", "")));
             }
-            return "%-32s %-20s id=%s # %s, %s"
-                    .formatted(
-                            table.name(),
-                            String.join(" ", changes),
-                            table.ref().id(),
-                            HumanUnits.bytes(table.bytes()),
-                            why);
+            return padded(table.name(), 32) + padded(String.join(" ", changes), 20) + "id="
+                    + table.ref().id() + " # " + HumanUnits.bytes(table.bytes()) + ", " + why;
+        }
+
+        /** A plan may have a line for every table, and a format would take most of its time. */
+        private static String padded(String text, int width) {
+            return text + " ".repeat(1 + Math.max(0, width - text.length()));
         }
     }
 

@@ -25,11 +25,13 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +43,12 @@ public final class TableSurveyor {
     /** Among more tables than this, each is measured in only one of its groups. */
     private static final int MOST_MEASURED_IN_FULL = 2048;
 
-    private static final int MEASURED_ROUGHLY_AT_ONCE = 2048;
-    private static final int PAGES_A_READ = 4;
+    static final int PAGES_A_READ = 4;
 
     /** What a survey has found so far. */
-    private record Findings(
-            TableUsage.Readings readings,
-            boolean isRough,
-            List<TableSurvey.Table> tables,
-            Map<String, Integer> storages) {}
+    private record Findings(List<Unmeasured> tables, Map<String, Integer> storages) {}
+
+    private record Unmeasured(TableRef ref, Storage primary, Optional<Storage> movingTo, long orderedMicros) {}
 
     /** An estimate of one copy's size, and the requests of all sites as {@link TableUsage} counts them. */
     public record TableLoad(long bytes, double requestsPerSecond) {}
@@ -65,7 +64,7 @@ public final class TableSurveyor {
     public TableSurveyor(Ports ports, Settings settings, StorageSizer sizer, TableUsage usage) {
         this.ports = ports;
         this.settings = settings;
-        this.catalog = new Catalog(ports, settings.limits());
+        this.catalog = new Catalog(ports, settings.limits(), settings.limits()::batchedCalls);
         this.sizer = sizer;
         this.usage = usage;
     }
@@ -158,56 +157,74 @@ public final class TableSurveyor {
         CompletableFuture<Map<String, Capacity.Disk>> disks = sizer.disks();
         CompletableFuture<Map<String, Seating>> seatings = seatings();
         CompletableFuture<TableUsage.Readings> used = usage.read();
+        Findings found = new Findings(new ArrayList<>(), new HashMap<>());
         return all(CatalogIndexes.DIRECTORY)
-                .thenCompose(listed -> summaries.thenCompose(read -> used).thenCompose(readings -> {
-                    Map<String, MetadataRow> atRest = summaries.join();
-                    List<String> names = Stream.concat(listed.stream().map(MetadataRow::key), further.stream())
-                            .distinct()
-                            .toList();
-                    Findings found = new Findings(
-                            readings, names.size() > MOST_MEASURED_IN_FULL, new ArrayList<>(), new HashMap<>());
-                    return Async.forEach(
-                                    names,
-                                    found.isRough
-                                            ? MEASURED_ROUGHLY_AT_ONCE
-                                            : settings.limits().tablesMeasuredAtOnce(),
-                                    name -> Optional.ofNullable(atRest.get(name))
-                                            .map(TableSummary::of)
-                                            .filter(it -> it.only().isPresent())
-                                            .map(it -> add(found, name, it))
-                                            .orElseGet(
-                                                    () -> catalog.load(name).thenCompose(facts -> add(found, facts))))
-                            .thenCompose(measured -> seatings.thenCombine(
-                                    disks,
-                                    (seated, known) -> new TableSurvey(
-                                            found.tables, settings.placements().all(), known, found.storages, seated)));
-                }));
+                .thenCompose(listed -> summaries.thenCompose(atRest -> find(
+                        found,
+                        Stream.concat(listed.stream().map(MetadataRow::key), further.stream())
+                                .distinct()
+                                .toList(),
+                        atRest)))
+                .thenCompose(all ->
+                        sizes(found.tables.stream().map(Unmeasured::primary).toList()))
+                .thenCombine(used, (bytes, readings) -> measured(found.tables, bytes, readings))
+                .thenCompose(tables -> seatings.thenCombine(
+                        disks,
+                        (seated, known) ->
+                                new TableSurvey(tables, settings.placements().all(), known, found.storages, seated)));
     }
 
-    private CompletableFuture<Void> add(Findings found, String name, TableSummary summary) {
+    /** Clients have the loop between two pages of summaries. */
+    private CompletableFuture<Void> find(Findings found, List<String> names, Map<String, MetadataRow> atRest) {
+        List<String> restless = new ArrayList<>();
+        Iterator<String> rest = names.iterator();
+        return Async.repeatWhile(rest::hasNext, () -> {
+                    for (int i = 0; i < settings.limits().partitionPageLines() && rest.hasNext(); i++) {
+                        String name = rest.next();
+                        Optional.ofNullable(atRest.get(name))
+                                .map(TableSummary::of)
+                                .filter(it -> it.only().isPresent())
+                                .ifPresentOrElse(it -> add(found, name, it), () -> restless.add(name));
+                    }
+                    return rest.hasNext() ? Async.sleep(ports.loop(), Duration.ZERO) : Async.done();
+                })
+                .thenCompose(summed -> Async.forEach(
+                        restless,
+                        settings.limits().batchedCalls(),
+                        name -> catalog.load(name).thenAccept(facts -> add(found, facts))));
+    }
+
+    private CompletableFuture<long[]> sizes(List<Storage> storages) {
+        if (storages.size() > MOST_MEASURED_IN_FULL) {
+            return ports.capacity().roughSizes(storages);
+        }
+        long[] bytes = new long[storages.size()];
+        return Async.forEach(
+                        IntStream.range(0, bytes.length).boxed().toList(),
+                        settings.limits().tablesMeasuredAtOnce(),
+                        i -> sizer.size(storages.get(i)).thenAccept(size -> bytes[i] = size))
+                .thenApply(measured -> bytes);
+    }
+
+    private static void add(Findings found, String name, TableSummary summary) {
         Storage only = summary.only().orElseThrow();
         found.storages.merge(only.placement(), 1, Integer::sum);
-        return measure(
-                found,
-                TableRef.of(name, summary.rank().incarnation()),
-                only,
-                Optional.empty(),
-                summary.orderedMicros());
+        found.tables.add(new Unmeasured(
+                TableRef.of(name, summary.rank().incarnation()), only, Optional.empty(), summary.orderedMicros()));
     }
 
-    private CompletableFuture<Void> add(Findings found, TableFacts facts) {
+    private void add(Findings found, TableFacts facts) {
         facts.driven().stream()
                 .flatMap(incarnation -> incarnation.storages(settings.sites()).stream())
                 .forEach(it -> found.storages.merge(it.placement(), 1, Integer::sum));
         TableIncarnation incarnation =
                 facts.current().filter(it -> it.primary().isPresent()).orElse(null);
         if (incarnation == null) {
-            return Async.done();
+            return;
         }
         Storage primary = incarnation.primary().orElseThrow();
         OrderState top = incarnation.top();
-        return measure(
-                found,
+        found.tables.add(new Unmeasured(
                 TableRef.of(facts.table(), incarnation.number()),
                 primary,
                 top.reached(Step.PROMOTED)
@@ -218,21 +235,24 @@ public final class TableSurveyor {
                         .get(incarnation.orders().size() - 1)
                         .order()
                         .origin()
-                        .micros());
+                        .micros()));
     }
 
     /** A table with no use on record has been idle since its oldest known order. */
-    private CompletableFuture<Void> measure(
-            Findings found, TableRef table, Storage primary, Optional<Storage> movingTo, long orderedMicros) {
-        long idle =
-                ports.loop().wallMicros() - found.readings.lastUsedMicros().getOrDefault(table.name(), orderedMicros);
-        return (found.isRough ? ports.capacity().roughSize(primary) : sizer.size(primary))
-                .thenAccept(bytes -> found.tables.add(new TableSurvey.Table(
-                        table,
-                        primary,
-                        movingTo,
-                        bytes,
-                        found.readings.requestsPerSecond().getOrDefault(table.name(), 0.0),
-                        Duration.of(Math.max(0, idle), ChronoUnit.MICROS))));
+    private List<TableSurvey.Table> measured(List<Unmeasured> tables, long[] bytes, TableUsage.Readings readings) {
+        long now = ports.loop().wallMicros();
+        return IntStream.range(0, bytes.length)
+                .mapToObj(i -> {
+                    Unmeasured it = tables.get(i);
+                    long idle = now - readings.lastUsedMicros().getOrDefault(it.ref.name(), it.orderedMicros);
+                    return new TableSurvey.Table(
+                            it.ref,
+                            it.primary,
+                            it.movingTo,
+                            bytes[i],
+                            readings.requestsPerSecond().getOrDefault(it.ref.name(), 0.0),
+                            Duration.of(Math.max(0, idle), ChronoUnit.MICROS));
+                })
+                .toList();
     }
 }

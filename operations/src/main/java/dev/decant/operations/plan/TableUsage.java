@@ -94,7 +94,8 @@ public final class TableUsage {
     }
 
     CompletableFuture<Readings> read() {
-        return rates().thenCompose(rates -> MetadataReads.all(ports, LAST_USED, limits.partitionPageLines())
+        return rates().thenCompose(rates -> MetadataReads.all(
+                        ports, LAST_USED, TableSurveyor.PAGES_A_READ * limits.partitionPageLines())
                 .thenApply(uses -> {
                     Readings readings = new Readings(rates, new HashMap<>());
                     uses.forEach(use -> readings.lastUsedMicros().put(use.key(), use.stamp()));

@@ -13,8 +13,8 @@ public interface Capacity {
     /** The bytes of one copy, before compression. It costs the same for a storage of any size. */
     CompletableFuture<Long> size(Storage storage);
 
-    /** The same by one of its groups, whose shards stand for all. For a table of a few rows that is only right on average. */
-    CompletableFuture<Long> roughSize(Storage storage);
+    /** The same for many, each by one of its groups, whose shards stand for all. For a table of a few rows that is only right on average. */
+    CompletableFuture<long[]> roughSizes(List<Storage> storages);
 
     /** Tells every storage node of this site that can be reached. */
     CompletableFuture<List<NodeLoad>> follow(BackgroundPolicy policy);
