@@ -130,6 +130,18 @@ class CommandLineIT {
     }
 
     @Test
+    void aMoveCollectsInPlaceAndIsWatchedUntilItIsErased() {
+        decant("table create leavers --placement hot --shards 1").exits(OK);
+        decant("doc put leavers gone {}").exits(OK);
+        decant("doc delete leavers gone").exits(OK);
+        decant("move start leavers --collect 0s --dry-run").exits(OK);
+        decant("move start leavers --collect 0s --retain 0s").exits(OK);
+
+        assertThat(decant("move watch leavers --erased --timeout 5m").exits(OK).out())
+                .contains("purged, erased", "hot/1 -> hot/1");
+    }
+
+    @Test
     void aBatchIsRolledBackAndExpired() throws IOException {
         decant("table create undo:1 --placement hot").exits(OK);
         decant("table create undo:2 --placement hot").exits(OK);

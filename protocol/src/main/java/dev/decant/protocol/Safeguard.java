@@ -127,6 +127,8 @@ public enum Safeguard {
     FINISH_BEFORE_COLLECTING,
     /** And every older copy that may be live again is given them. {@code MarkerCollection} */
     OLD_COPIES_GET_MARKERS,
+    /** A rollback is void if its target has lost them since. {@code MarkedCopies} */
+    ROLLBACK_NEEDS_MARKERS,
     /** A replica that carries for itself alone adds no key with a row from below the floor. {@code Handover} */
     LATE_CARRY_REVIVES_NOTHING,
     /** Nor does a feed, from a copy that is not live. {@code Documents} */

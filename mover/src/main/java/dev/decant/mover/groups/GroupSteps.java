@@ -96,6 +96,17 @@ public final class GroupSteps implements StepWork {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasLostMarkers(MoveTask task, TableIncarnation incarnation) {
+        return task.order()
+                .target()
+                .filter(it -> incarnation.markerFloor() != 0
+                        && !task.order().rank().made(it)
+                        && !Copies.live(incarnation, settings.site()).contains(it))
+                .map(new MarkedCopies(copies.replicas())::hasLostMarkers)
+                .orElseGet(() -> CompletableFuture.completedFuture(false));
+    }
+
+    @Override
     public CompletableFuture<Void> answeredLately(Storage target) {
         return Copies.forEachShard(
                         target, shard -> Async.map(settings.sites(), site -> barriers.vectorOf(shard.group(), site)))

@@ -83,7 +83,11 @@ final class MarkerCollection {
                     Optional<Storage> source = order.from().filter(usable::contains);
                     return board.read()
                             .thenCompose(read -> awaitedOn(read).contains(settings.site())
-                                    ? takeBaseline(task, board, source)
+                                    ? restoringIfItFails(
+                                            task,
+                                            incarnation,
+                                            source.stream().toList(),
+                                            takeBaseline(task, board, source))
                                     : Async.done())
                             .thenCompose(taken -> Erasures.list(ports.metadata(), job))
                             .thenCompose(listed -> awaitOtherSites(task, board))
@@ -96,7 +100,15 @@ final class MarkerCollection {
                                                     && Safeguard.OLD_COPIES_GET_MARKERS.holds())
                                             .toList(),
                                     1,
-                                    older -> giveMarkers(task, incarnation, source.orElseThrow(), older)));
+                                    older -> giveMarkers(task, incarnation, source.orElseThrow(), older)))
+                            .thenCompose(given -> Async.forEach(
+                                    usable,
+                                    1,
+                                    it -> restoringIfItFails(
+                                            task,
+                                            incarnation,
+                                            List.of(it),
+                                            new MarkedCopies(replicas).record(it, board.target()))));
                 })
                 .thenCompose(given ->
                         Safeguard.FINISH_BEFORE_COLLECTING.holds() ? rounds.finishAll(job.tableRef()) : Async.done());
@@ -207,12 +219,24 @@ final class MarkerCollection {
     private CompletableFuture<?> giveMarkers(
             MoveTask task, TableIncarnation incarnation, Storage source, Storage older) {
         task.mayWaitFor(() -> Optional.of("the retained copy " + older + " to take the table's deletions"));
-        return copies.carry(
-                        source, older, MarkerBaselines.Sieves.NONE, WorkPriority.MOVE, Pacer.UNLIMITED, task::isWanted)
-                .exceptionallyCompose(failure -> Async.forEach(
-                                List.of(source, older),
-                                1,
-                                it -> lost.restore(task.table(), incarnation, it, task::isWanted))
-                        .thenCompose(restored -> CompletableFuture.failedFuture(failure)));
+        return restoringIfItFails(
+                task,
+                incarnation,
+                List.of(source, older),
+                copies.carry(
+                        source,
+                        older,
+                        MarkerBaselines.Sieves.NONE,
+                        WorkPriority.MOVE,
+                        Pacer.UNLIMITED,
+                        task::isWanted));
+    }
+
+    /** Nobody else fills the lost shards of a copy that is not live. */
+    private <T> CompletableFuture<T> restoringIfItFails(
+            MoveTask task, TableIncarnation incarnation, List<Storage> needed, CompletableFuture<T> work) {
+        return work.exceptionallyCompose(failure -> Async.forEach(
+                        needed, 1, it -> lost.restore(task.table(), incarnation, it, task::isWanted))
+                .thenCompose(restored -> CompletableFuture.failedFuture(failure)));
     }
 }

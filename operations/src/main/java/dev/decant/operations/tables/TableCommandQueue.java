@@ -98,7 +98,10 @@ public final class TableCommandQueue {
         long floor = facts.incarnationOf(order.rank())
                 .map(TableIncarnation::versionFloor)
                 .orElse(order.versionFloor());
-        Fact.Reached fact = new Fact.Reached(order.withVersionFloor(floor), first);
+        long markerFloor = facts.incarnationOf(order.rank())
+                .map(TableIncarnation::markerFloor)
+                .orElse(0L);
+        Fact.Reached fact = new Fact.Reached(order.withVersionFloor(floor).withMarkerFloor(markerFloor), first);
         // A site that got a creation without the deletion before it would not know how long to retain that table.
         List<Fact.Reached> deletions = facts.incarnations().stream()
                 .limit(1)

@@ -12,6 +12,9 @@ public interface StepWork {
     /** This site's part of the step, after its handshake. The result goes into the confirmation. */
     CompletableFuture<CopyTotals> perform(MoveTask task, Step step, TableIncarnation incarnation);
 
+    /** After the work of CREATED: whether the target has lost deletion markers that the primary has collected, and so cannot give back. */
+    CompletableFuture<Boolean> hasLostMarkers(MoveTask task, TableIncarnation incarnation);
+
     /** Fails unless the target has just answered in every site. */
     CompletableFuture<Void> answeredLately(Storage target);
 

@@ -12,6 +12,7 @@ import dev.decant.protocol.port.Unavailable;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -21,6 +22,22 @@ import org.junit.jupiter.api.Test;
 class RecordCodecTest {
     private static final MetadataRow PROMOTION =
             Orders.reached(Orders.move(2, 7), Step.PROMOTED).toRow();
+
+    @Test
+    void anOrderWithoutAMarkerFloorHasTheBytesOfTheLastRelease() {
+        MetadataRow stored = new MetadataRow(
+                "00000001000000020123456789abcdef01234567000000000000s10",
+                1,
+                HexFormat.of()
+                        .parseHex("0201012030303030303030323031323334353637383961626364656630313233343536370466726f"
+                                + "6d100120303030303030303230313233343536373839616263646566303132333435363706746172"
+                                + "67657410912001bb1c0562617463680473697465026279cb1c0e6964656d706f74656e63794b6579"
+                                + "012030303030303030323031323334353637383961626364656630313233343536370773746f7261"
+                                + "67651034303030303030303130303030303030323031323334353637383961626364656630313233"
+                                + "343536373030303030303030303030308822377f87b2"));
+
+        assertThat(Fact.of(stored).toRow()).isEqualTo(stored);
+    }
 
     @Test
     void anOrderKeepsItsMarkerFloorWhetherItCollectsOrOnlyRepeatsThat() {

@@ -103,7 +103,9 @@ public final class Client {
                             ? role.documents().delete(reservation, () -> true)
                             : role.documents().put(reservation, document.getBytes(UTF_8), () -> true);
                     world.timeline().after(late, () -> first.ask(store));
-                    return new Request(second, table, write.start(), write).send(store, judge);
+                    Request request = new Request(second, table, write.start(), write);
+                    request.reserved = Optional.of(reservation.version());
+                    return request.send(store, judge);
                 });
     }
 
@@ -263,6 +265,7 @@ public final class Client {
         final History.Start start;
         final Object what;
         final boolean wasActive;
+        Optional<Version> reserved = Optional.empty();
         final long sentAt = world.timeline().now();
 
         Request(SimulatedProcess<ServerRole> server, String table, History.Start start, Object what) {
@@ -293,7 +296,7 @@ public final class Client {
         void failed(Throwable failure) {
             if (failure instanceof RequestRefused refusal
                     && refusal.kind() == RequestRefused.Kind.GONE
-                    && history.isCollecting()) {
+                    && reserved.filter(history::isBelowFloor).isPresent()) {
                 return;
             }
             // Where nothing fails, a table is not ready only for as long as it may also be not found.

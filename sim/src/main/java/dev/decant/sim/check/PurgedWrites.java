@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Checks that no purge takes an acknowledged write that any disk of a remaining site held, also if its own site was
@@ -76,7 +75,7 @@ final class PurgedWrites {
     boolean isKept(String table, Optional<Version> held, Key key, Version write) {
         History history = checker.history(table);
         boolean mayBeUnmet = checker.excessesOf(table) > 0
-                || IntStream.range(0, world.sites().size()).anyMatch(world.backend()::isFenced);
+                || history.sitesThatAcknowledged(write).allMatch(world.backend()::isFenced);
         return history.accountsFor(held, key, write) || (held.isEmpty() && history.isBelowFloor(write) && mayBeUnmet);
     }
 

@@ -24,6 +24,11 @@ record StepsAfterCopy(StepWork work, Function<TableIncarnation, CompletableFutur
     }
 
     @Override
+    public CompletableFuture<Boolean> hasLostMarkers(MoveTask task, TableIncarnation incarnation) {
+        return work.hasLostMarkers(task, incarnation);
+    }
+
+    @Override
     public CompletableFuture<Void> answeredLately(Storage target) {
         return work.answeredLately(target);
     }
