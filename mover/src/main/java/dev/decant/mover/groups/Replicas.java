@@ -72,11 +72,6 @@ public final class Replicas {
         return store.directory().group(id);
     }
 
-    /** The replicas of the group that a site uses, which are another site's if it has none. */
-    CompletableFuture<List<Holder>> usedBy(String site, Group group) {
-        return store.directory().hostOf(group, site).thenApply(group::candidatesIn);
-    }
-
     /** The site whose replicas of the storage that one uses. All groups of a storage are in the same sites. */
     CompletableFuture<String> hostOf(Storage storage, String site) {
         return anyGroupOf(storage).thenCompose(group -> store.directory().hostOf(group, site));
@@ -130,7 +125,7 @@ public final class Replicas {
             Q request,
             BooleanSupplier wanted) {
         return group(shard.group())
-                .thenCompose(group -> usedBy(site(), group))
+                .thenCompose(group -> store.directory().usedBy(group.id(), site()))
                 .thenCompose(holders -> {
                     askSilent(holders, shard);
                     Collections.rotate(holders, turn);
@@ -168,7 +163,7 @@ public final class Replicas {
     CompletableFuture<List<Answer<Mark>>> answering(String site, Shard shard) {
         forgetOld(store.loop().nanos());
         return group(shard.group())
-                .thenCompose(group -> usedBy(site, group).thenCompose(all -> {
+                .thenCompose(group -> store.directory().usedBy(group.id(), site).thenCompose(all -> {
                     askSilent(all, shard);
                     List<Holder> likely =
                             all.stream().filter(it -> !isSilent(it)).toList();

@@ -147,7 +147,7 @@ public final class CatalogHolders {
         return store.charters().known().orElseThrow();
     }
 
-    private String site() {
+    String site() {
         return store.access().site();
     }
 }

@@ -140,10 +140,24 @@ public final class Directory implements GroupViews {
 
     /** A process that has left a group alone would otherwise go on to call machines that have been switched off since. */
     public CompletableFuture<Void> hearOfSuccessors() {
+        doubtThoseWithoutHoldersHere();
         return MetadataReads.all(metadata.get()::poll, NEWS, PAGE_LINES)
                 .thenAcceptBoth(
                         catalogHolders.readCopy(metadata.get()::poll),
                         (lines, ofCatalog) -> lines.forEach(it -> heardOf(Tagged.decode(Holder.class, it.value()))));
+    }
+
+    /** A new site's process may have read a group too early. It then has nobody to call, so no failure would make it doubt. */
+    private void doubtThoseWithoutHoldersHere() {
+        String site = catalogHolders.site();
+        groups.values().stream()
+                .filter(group -> !Group.isCatalog(group.id())
+                        && group.isIn(site)
+                        && group.holders().stream().noneMatch(it -> it.site().equals(site)))
+                .map(Group::id)
+                .sorted()
+                .toList()
+                .forEach(this::doubt);
     }
 
     private void heardOf(Holder holder) {
