@@ -123,6 +123,8 @@ public enum Safeguard {
     CREATE_ABOVE_FLOOR,
     /** A marker stays if it was logged after the sites took their baselines, whatever its version. {@code SettledMarkers} */
     KEEP_LATE_MARKERS,
+    /** No site takes its baseline after any has begun its fill. {@code MarkerCollection} */
+    BASELINES_BEFORE_FILLS,
     /** Before markers are left out, every round that may have missed one is finished. {@code MarkerCollection} */
     FINISH_BEFORE_COLLECTING,
     /** And every older copy that may be live again is given them. {@code MarkerCollection} */
@@ -131,7 +133,9 @@ public enum Safeguard {
     ROLLBACK_NEEDS_MARKERS,
     /** A replica that carries for itself alone adds no key with a row from below the floor. {@code Handover} */
     LATE_CARRY_REVIVES_NOTHING,
-    /** Nor does a feed, from a copy that is not live. {@code Documents} */
+    /** If it has left such a row out, it leaves no receipt. {@code Carrier} */
+    NO_RECEIPT_FOR_WITHHELD,
+    /** A feed adds no such key either, from a copy that is not live. {@code Documents} */
     FEED_REVIVES_NOTHING,
     /** A feed reports a deletion's entry even if its marker has been collected. {@code ChangeReader} */
     FEED_REPORTS_COLLECTED,

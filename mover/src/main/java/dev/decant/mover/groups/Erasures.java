@@ -89,10 +89,12 @@ public final class Erasures {
     private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> JOBS_AT_ONCE);
     private final Set<Job> underWay = new HashSet<>();
 
-    /** Those whose tables have been read through, and the last that each was said to wait for. */
+    /** Those whose tables have been read through. */
     private final Set<Job> counted = new HashSet<>();
 
     private final Map<Job, String> obstacles = new HashMap<>();
+    private final Set<Job> withRoundsFinished = new HashSet<>();
+    private final Map<Job, Long> waitingSince = new HashMap<>();
     private int open;
 
     public Erasures(Ports ports, Settings settings, Copies copies, FeedPositions feeds, Predicate<String> owns) {
@@ -131,17 +133,30 @@ public final class Erasures {
                     Set<Job> all = new HashSet<>(own);
                     open = own.size();
                     counted.retainAll(all);
+                    withRoundsFinished.retainAll(all);
+                    waitingSince.keySet().retainAll(all);
                     obstacles.keySet().retainAll(all);
                     own.stream()
                             .filter(underWay::add)
                             .toList()
                             .forEach(job -> turns.pass(() -> attend(job)).whenComplete((done, failure) -> {
-                                underWay.remove(job);
                                 if (failure != null) {
                                     report(job, Async.cause(failure));
                                 }
+                                ports.loop()
+                                        .after(
+                                                failure == null ? Duration.ZERO : restOf(job),
+                                                () -> underWay.remove(job));
                             }));
                 });
+    }
+
+    /** A try asks every group, and a node may be dead for days. */
+    private Duration restOf(Job job) {
+        long waited = ports.loop().nanos()
+                - waitingSince.computeIfAbsent(job, first -> ports.loop().nanos());
+        return Duration.ofNanos(
+                Math.min(Math.max(0, waited / 10), settings.limits().slowPoll().toNanos()));
     }
 
     private void report(Job job, Throwable cause) {
@@ -205,11 +220,7 @@ public final class Erasures {
             }
             CompletableFuture<Stage> next = awaited.isEmpty()
                     ? CompletableFuture.completedFuture(Stage.ERASED)
-                    : unchecked.isEmpty()
-                            ? rounds.finishAll(job.tableRef())
-                                    .thenCompose(finished -> work.wipe())
-                                    .thenApply(wiped -> Stage.WIPED)
-                            : check(job, work, remaining);
+                    : unchecked.isEmpty() ? wipe(job, work) : check(job, work, remaining);
             return next.thenCompose(stage -> board.record(stage, settings.site(), job.floor)
                             .thenRun(() -> {
                                 if (stage == Stage.ERASED) {
@@ -229,6 +240,14 @@ public final class Erasures {
             counted.add(job);
             return work.requireFeedsPassed().thenApply(passed -> Stage.CHECKED);
         });
+    }
+
+    /** A ballot's value names its key until it is done. */
+    private CompletableFuture<Stage> wipe(Job job, SiteErasure work) {
+        return (withRoundsFinished.contains(job) ? Async.done() : rounds.finishAll(job.tableRef()))
+                .thenRun(() -> withRoundsFinished.add(job))
+                .thenCompose(finished -> work.wipe())
+                .thenApply(wiped -> Stage.WIPED);
     }
 
     private CompletableFuture<Void> close(Job job) {

@@ -9,6 +9,7 @@ import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.move.MoveStateMachine;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -111,7 +112,8 @@ final class MarkerCollection {
                                             new MarkedCopies(replicas).record(it, board.target()))));
                 })
                 .thenCompose(given ->
-                        Safeguard.FINISH_BEFORE_COLLECTING.holds() ? rounds.finishAll(job.tableRef()) : Async.done());
+                        Safeguard.FINISH_BEFORE_COLLECTING.holds() ? rounds.finishAll(job.tableRef()) : Async.done())
+                .thenCompose(finished -> awaitHosts(task, incarnation));
     }
 
     /** The storages from before this order that are live, or that a rollback could make so. */
@@ -131,6 +133,9 @@ final class MarkerCollection {
     }
 
     private List<String> awaitedOn(CollectionBoard.Reading board) {
+        if (!Safeguard.BASELINES_BEFORE_FILLS.holds()) {
+            return board.shortOf(Stage.BASELINE, List.of(settings.site()));
+        }
         return board.has(Stage.FILLING) ? List.of() : board.shortOf(Stage.BASELINE, settings.sites());
     }
 
@@ -143,7 +148,7 @@ final class MarkerCollection {
                         Copies.SHARDS_AT_ONCE,
                         shard -> baselineOf(shard, sites, task::isWanted).thenAccept(taken::add)))
                 .thenCompose(all -> board.settle())
-                .thenCompose(read -> read.has(Stage.FILLING)
+                .thenCompose(read -> awaitedOn(read).isEmpty()
                         ? Async.done()
                         : replicas.baselines()
                                 .store(board.target(), taken)
@@ -213,6 +218,20 @@ final class MarkerCollection {
                             throw new Unavailable("this site's baseline to be taken again");
                         }
                     });
+        });
+    }
+
+    private CompletableFuture<Void> awaitHosts(MoveTask task, TableIncarnation incarnation) {
+        List<String> filling = new ArrayList<>(MoveStateMachine.of(settings).hostsStillFilling(incarnation.top()));
+        task.mayWaitFor(Optional::empty);
+        return Async.repeatWhile(() -> !filling.isEmpty(), () -> {
+            Errands.requireWanted(task::isWanted);
+            return Async.sleep(ports.loop(), settings.limits().lately())
+                    .thenCompose(rested -> new Catalog(ports, settings.limits()).settle(task.table()))
+                    .thenAccept(facts -> facts.orders()
+                            .filter(it -> it.rank().equals(task.order().rank()))
+                            .forEach(it -> filling.retainAll(
+                                    MoveStateMachine.of(settings).hostsStillFilling(it))));
         });
     }
 

@@ -145,7 +145,7 @@ final class Carrier {
                                             .map(it -> it.body().vector())
                                             .reduce(handover.keeperHad(), LogVector::raise));
                         }
-                        if (!handover.hasWithheld()) {
+                        if (!handover.hasWithheld() || !Safeguard.NO_RECEIPT_FOR_WITHHELD.holds()) {
                             share(new Receipt(from, keeper, carried, keeperHad, receipt.site()));
                         }
                         return Async.done();
