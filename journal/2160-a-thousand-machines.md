@@ -6,3 +6,5 @@ Do the costs of a request, a handshake and a move stay flat from the cell to fou
 One machine cannot hold 1,500 JVMs under load. Its loopback also makes packets nearly free, and its nodes share one disk, which is what [limits moves there](1801-what-still-keeps-moves-noticed.md).
 
 The large run is made once. `cell.shape` goes first, on 44 machines of the same kinds. It rehearses every script, and gives the figures to compare with.
+
+A second question is the rig's: with a disk for each node, do moves stay unnoticed, and what then limits their speed? Two of its sites, on 28 machines, are enough to find the limit.

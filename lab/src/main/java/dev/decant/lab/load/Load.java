@@ -155,10 +155,16 @@ public final class Load implements AutoCloseable {
         preload(shared().flatMap(table -> batchesOf(table, PRELOAD_BATCH, batch -> true)), clients, batchesAtOnce);
     }
 
-    /** For a table too large for one machine to fill: writes only these of its batches, the largest that the API takes. */
+    /**
+     * For tables too large for one machine to fill: writes only these of their batches, the largest that the API takes.
+     * A table's batches are numbered from its own index on, so that small tables share out too.
+     */
     public void preloadPart(List<Client> where, IntPredicate batches) {
         Stream<Integer> all = IntStream.range(0, tables.size()).boxed();
-        preload(all.flatMap(table -> batchesOf(table, LARGEST_BATCH, batches)), where, 4 * where.size());
+        preload(
+                all.flatMap(table -> batchesOf(table, LARGEST_BATCH, batch -> batches.test(table + batch))),
+                where,
+                4 * where.size());
     }
 
     private Stream<List<Op>> batchesOf(int table, int size, IntPredicate wanted) {

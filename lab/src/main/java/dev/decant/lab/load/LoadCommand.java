@@ -106,6 +106,9 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Requests a second from this process. Several rates share the time evenly.")
     private List<Double> rates = List.of(1000.0);
 
+    @Option(names = "--rate-file", description = "Take the rate from this file instead, anew for each window.")
+    private @Nullable Path rateFile;
+
     @Option(names = "--site", description = "Run clients only in these sites.")
     private @Nullable List<String> sites;
 
@@ -200,7 +203,7 @@ public final class LoadCommand implements Callable<Integer> {
         RequestMix mix = (searching ? RequestMix.SEARCHING : RequestMix.PLAIN).withUniform(uniform);
         Stats total = new Stats();
         try (Writer out = Files.newBufferedWriter(windows);
-                Traffic traffic = load.start(where, mix, rates.get(0));
+                Traffic traffic = load.start(where, mix, rateAt(0));
                 Operators operators =
                         new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
             traffic.logTo(log);
@@ -208,7 +211,7 @@ public final class LoadCommand implements Callable<Integer> {
             long stop = began + seconds;
             // Windows end on whole multiples, so that those of all machines can be added up.
             for (long end = began / window * window + window; end < stop + window; end += window) {
-                double rate = rates.get((int) (Math.max(0, end - window - began) * rates.size() / seconds));
+                double rate = rateAt(Math.max(0, end - window - began));
                 traffic.rate(rate);
                 Thread.sleep(Math.max(0, end * 1000 - System.currentTimeMillis()));
                 if (end >= stop || (untilFile != null && Files.exists(untilFile))) {
@@ -226,6 +229,12 @@ public final class LoadCommand implements Callable<Integer> {
             }
         }
         System.out.println(total);
+    }
+
+    private double rateAt(long second) throws IOException {
+        return rateFile != null
+                ? Double.parseDouble(Files.readString(rateFile))
+                : rates.get((int) (second * rates.size() / seconds));
     }
 
     private List<Client> clientsOf(Load load) {

@@ -32,6 +32,7 @@ final class BatchDriver {
     private final List<SiteConnections> sites;
     private final SiteConnections first;
     private final boolean inTurns;
+    private final boolean endsAtPurge;
     private final Period quietBefore;
     private final long began = now() + 1;
     private final long deadline;
@@ -46,10 +47,11 @@ final class BatchDriver {
         }
     }
 
-    BatchDriver(List<SiteConnections> sites, boolean inTurns, Period quietBefore, int timeLimit) {
+    BatchDriver(List<SiteConnections> sites, boolean inTurns, boolean endsAtPurge, Period quietBefore, int timeLimit) {
         this.sites = sites;
         this.first = sites.get(0);
         this.inTurns = inTurns;
+        this.endsAtPurge = endsAtPurge;
         this.quietBefore = quietBefore;
         this.deadline = began + timeLimit;
     }
@@ -100,7 +102,7 @@ final class BatchDriver {
         long lastBusy = seenPromoted;
         while (now() - lastBusy < IDLE_SECONDS && lastBusy - seenPromoted < DISK_PATIENCE_SECONDS) {
             Look look = look();
-            lastBusy = look.count("purged") == total && look.nodesIdle() ? lastBusy : now();
+            lastBusy = look.count("purged") == total && (endsAtPurge || look.nodesIdle()) ? lastBusy : now();
         }
         List<JsonNode> moves = moves(total);
         double promoted = moves.stream()
@@ -124,7 +126,7 @@ final class BatchDriver {
     private void hold() {
         long second = Math.round(System.currentTimeMillis() / 1e3);
         List<HttpAnswer> answers = sites.stream()
-                .map(site -> site.call("POST", "/v1/background/hold", "{\"for\":\"" + SLOT_SECONDS + "s\"}"))
+                .map(site -> callUsual(site, "POST", "/v1/background/hold", "{\"for\":\"" + SLOT_SECONDS + "s\"}"))
                 .toList()
                 .stream()
                 .map(CompletableFuture::join)
@@ -139,10 +141,13 @@ final class BatchDriver {
     private Look look() {
         sleepUntil(now() + 1);
         long second = now();
+        for (SiteConnections site : sites) {
+            var unused = callUsual(site, "GET", "/healthz", "");
+        }
         JsonNode batch = get(first, "/v1/batches/" + name);
         long disk = 0;
         long compactions = 0;
-        HttpAnswer nodes = first.call("GET", "/v1/nodes", "").join();
+        HttpAnswer nodes = callUsual(first, "GET", "/v1/nodes", "").join();
         for (JsonNode node : nodes.json().path("nodes")) {
             disk += node.path("usedBytes").asLong();
             compactions += node.path("state").asText().equals("down")
@@ -211,6 +216,12 @@ final class BatchDriver {
             cursor = page.path("cursor").asText("");
         } while (moves.size() < wanted && !cursor.isEmpty());
         return moves;
+    }
+
+    /** Always the same server, which each look touches: a hold that had to connect to a far site first would begin late. */
+    private static CompletableFuture<HttpAnswer> callUsual(
+            SiteConnections site, String method, String path, String body) {
+        return site.call(site.servers().get(site.servers().size() - 1), method, path, body);
     }
 
     /** When the sites confirmed that step. */

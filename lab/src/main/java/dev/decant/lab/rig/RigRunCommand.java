@@ -55,6 +55,13 @@ final class RigRunCommand implements Callable<Integer> {
     @Option(names = "--no-moves", description = "Check the count: only hold, until the time limit.")
     private boolean noMoves;
 
+    /**
+     * Lets a batch end among hundreds of nodes, where clients' writes always keep some compacting. Off, since it leaves
+     * reclaiming out of the count. Turn it on beyond the rig's size, as journal 2160 does.
+     */
+    @Option(names = "--until-purged", description = "End a batch at its last purge, without waiting for compactions.")
+    private boolean untilPurged;
+
     @Override
     public Integer call() throws IOException {
         Files.deleteIfExists(timeline);
@@ -65,7 +72,7 @@ final class RigRunCommand implements Callable<Integer> {
         try {
             Period before = BatchDriver.quiet(quiet);
             for (int n = 0; n < batches; n++) {
-                BatchDriver driver = new BatchDriver(sites, n < inTurns, before, timeLimit);
+                BatchDriver driver = new BatchDriver(sites, n < inTurns, untilPurged, before, timeLimit);
                 BatchTimeline batch = noMoves ? driver.holdOnly() : driver.apply(plan(n, sites.get(0)));
                 JsonLinesFile.append(timeline, batch);
                 System.out.printf(
