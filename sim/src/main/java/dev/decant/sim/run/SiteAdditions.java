@@ -41,7 +41,8 @@ final class SiteAdditions {
                             world.random().nextInt(world.sites().size() - 1)));
             List<NodeRef> given = rivals == 1 ? nodes : List.of();
             server.ask(role -> role.siteCommands().add(site, given, false)).whenComplete((added, failure) -> {
-                isAdded |= failure == null;
+                // A call without nodes also succeeds if it has found none, and the site is then only expected.
+                isAdded |= failure == null && !given.isEmpty();
                 world.trace()
                         .note(
                                 server,
