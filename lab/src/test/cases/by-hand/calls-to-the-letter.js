@@ -153,10 +153,13 @@ const PARTS = {
     await gets(413, 'a result over 1 MiB', t.patch('k', {b: noise(200000)}));
     for (const [old, name] of ['ab', 'bc', 'cd']) await gets(200, 'a large field in place of another', t.patch('k', {[old]: null, [name]: noise(900000)}));
     await t.put('churn', {});
-    for (const turn of range(12)) {
-      const names = range(2000).map(i => `${turn}-${i}-`.padEnd(200, 'x'));
-      for (const value of [1, null]) await gets(turn < 6 ? 200 : '200|413', 'a patch of a small document that has had many fields', t.patch('churn', Object.fromEntries(names.map(name => [name, value]))));
+    for (const turn of range(24)) {
+      // A removed field counts as its name and 20 bytes, so 19 turns are just under 4 MiB.
+      const names = range(1000).map(i => `${turn}-${i}-`.padEnd(200, 'x'));
+      for (const value of [1, null]) await gets(turn < 19 ? 200 : 413, 'a patch of a small document that has had many fields', t.patch('churn', Object.fromEntries(names.map(name => [name, value]))));
     }
+    await t.put('churn', {});
+    await gets(200, 'a patch once a put has cleared those names', t.patch('churn', {a: noise(900000)}));
     const wanted = {plain: {by: 'put'}, conditional: {by: 'put'}, deleted: undefined, both: {base: 1, east: 1, west: 1, same: 'later'}};
     for (const key of [...Object.keys(wanted), 'large']) await t.put(key, {base: 1});
     await repair(t);

@@ -1,8 +1,9 @@
 // Sends requests, records each with its answer in logs/history.jsonl, and gathers the promises that the answers break.
 'use strict';
-const {fs, http, dir, cluster, token, sleep, say, promise} = require('../lib');
+const {fs, spawnSync, dir, cluster, token, sleep, say, promise} = require('../lib');
 
-const history = fs.openSync(`${dir}/logs/history.jsonl`, 'a'), agent = new http.Agent({keepAlive: true});
+const {ca} = cluster(), http = require(ca ? 'node:https' : 'node:http');
+const history = fs.openSync(`${dir}/logs/history.jsonl`, 'a'), agent = new http.Agent({keepAlive: true, ...ca && {ca: fs.readFileSync(ca)}});
 const clock = () => performance.now();
 const note = event => fs.writeSync(history, `${JSON.stringify(event)}\n`);
 const chance = share => Math.random() < share, between = (least, most) => least + Math.random() * (most - least);
@@ -19,6 +20,10 @@ function check(rule, holds, ...evidence) {
   note({broken: rule, t1: clock(), evidence});
   if (broken[rule] <= 3) say(`BROKEN ${rule}:`, JSON.stringify(evidence).slice(0, 1500));
   return false;
+}
+function checkLogs() {
+  const alarms = spawnSync('grep', ['-rE', '-m1', '--include=*.log', 'invariant-broken|replicas-differed', `${dir}/logs`]).stdout.toString();
+  check('no process finds an invariant broken', !alarms, alarms);
 }
 const judge = () => promise(!Object.keys(broken).length, `broken: ${JSON.stringify(broken)}`);
 
@@ -126,5 +131,5 @@ function patched(target, patch) {
   return result;
 }
 
-module.exports = {clock, note, chance, between, pick, same, tally, count, check, judge, servers, useSite, sites, ask, isDefinite, insist, query, docPath, alone, inABatch, send, read,
+module.exports = {clock, note, chance, between, pick, same, tally, count, check, checkLogs, judge, servers, useSite, sites, ask, isDefinite, insist, query, docPath, alone, inABatch, send, read,
   reserve, settle, list, eventually, createTable, patched};

@@ -1,12 +1,13 @@
 // Faults and changes of machines, a few at once. Each undoes itself, and no site has two bad disks at a time.
 'use strict';
-const {fs, spawnSync, cluster, of, now, alive, sleep, say, range, must, kill, listens, reboot, starting, command} = require('../lib');
+const {fs, spawnSync, dir, cluster, of, now, alive, sleep, say, range, must, kill, readyz, listens, reboot: forgetMemory, starting, command} = require('../lib');
 const {clock, note, chance, between, pick, tally, count, check, sites, useSite, ask, isDefinite, insist, list, eventually} = require('./lib-record');
 
-const taken = new Set(), removed = new Set();
+const taken = new Set(), removed = new Set(), rebooting = new Set(), spared = new Set();
+const reboot = p => { forgetMemory(p); rebooting.add(p.name); };
 const rest = (least, most) => sleep(between(least, most));
 const running = (...roles) => cluster().processes.filter(p => roles.includes(p.role) && sites().includes(p.site) && !removed.has(p.name));
-const free = (...roles) => running(...roles).filter(p => !taken.has(p.name));
+const free = (...roles) => running(...roles).filter(p => !taken.has(p.name) && !spared.has(p.site));
 const anyProcess = () => pick(free('storage', 'server', 'mover'));
 const neighbourOf = node => pick(free('storage').filter(p => p.site === node.site && p.ring === node.ring && p.name !== node.name));
 const signal = (p, name) => alive(p) && process.kill(now(p).pid, name);
@@ -16,6 +17,8 @@ async function verb(...words) {
   must(exit === 0, `${words.join(' ')}: ${said}`);
   return said;
 }
+/** A command that takes no cluster's folder. */
+const run = (...words) => new Promise(done => require('node:child_process').execFile('./decant', words, (error, stdout, stderr) => done({status: error?.code ?? 0, stdout, stderr})));
 /** Does nothing if another fault has any of those processes or other things. */
 async function on(what, things, act) {
   const names = things.map(it => it?.name ?? it);
@@ -34,6 +37,7 @@ async function restart(p, whileDead) {
   await whileDead();
   await verb(...starting(p));
   await caughtUp(p);
+  rebooting.delete(p.name);
 }
 async function freeze(p, meanwhile) {
   signal(p, 'SIGSTOP');
@@ -85,6 +89,27 @@ async function remove(node, seconds) {
     if (clock() > end) return void say(`${node.name} stays: ${answer.text}`);
   }
 }
+/** With no new faults in its site, only a neighbour that has rebooted and waits for the node may keep it from being removed. An operator's word must then do it. */
+async function removeAtLast(node) {
+  const others = () => running('storage').filter(p => p.site === node.site && p.name !== node.name);
+  spared.add(node.site);
+  try {
+    await eventually('nodes run again', 120, async () => (await Promise.all(others().map(readyz))).every(Boolean));
+    if (await remove(node, 40)) return true;
+    if (!check('only a rebooted neighbour holds up a removal', others().some(p => rebooting.has(p.name)), node.name)) return false;
+    const spares = others().filter(p => p.ring === cluster().catalogRing).flatMap(p => ['--spare', `${new URL(p.url).hostname}:7000`]);
+    const {status, stdout, stderr} = await run('node', 'give-up', '--yes', '--config', `${dir}/conf/${of('mover', node.site)[0].name}/config.json`, ...spares);
+    say('give-up:', stdout, stderr);
+    return check('a node can be given up', status === 0, stderr) && check('a node that is given up is removed', await remove(node, 120), node.name);
+  } finally {
+    spared.delete(node.site);
+  }
+}
+/** The nodes of one rack, in a site that has three. */
+async function anyRack(site) {
+  const nodes = ((await ask(site, 'GET', '/v1/nodes')).json.nodes ?? []).filter(it => it.site === site), racks = [...new Set(nodes.map(it => it.rack))], rack = pick(racks);
+  return racks.length < 3 ? [] : running('storage').filter(p => nodes.some(it => it.name === p.name && it.rack === rack));
+}
 
 const FAULTS = {
   kill: () => on('kill', [anyProcess()], p => restart(p, () => rest(0, 8))),
@@ -111,6 +136,19 @@ const FAULTS = {
   }),
 };
 
+/** Whole racks are frozen, killed, rebooted, or lose their disks. */
+const RACK_FAULTS = {
+  async rack() {
+    const site = pick(sites()), nodes = await anyRack(site), seconds = between(3, 35), kind = pick(['pause', 'kill', 'reboot', 'empty', 'empty']);
+    if (!nodes.length || spared.has(site)) return;
+    await on(`${kind}-rack`, [`a disk of ${site}`, ...nodes], () => Promise.all(nodes.map(p => kind === 'pause' ? freeze(p, () => sleep(seconds)) : restart(p, () => {
+      if (kind === 'empty') fs.rmSync(p.dataDir, {recursive: true});
+      if (kind !== 'kill') reboot(p);
+      return sleep(seconds);
+    }))));
+  },
+};
+
 const CHANGES = {
   /** Other faults may hit the node while it drains. */
   async drain() {
@@ -131,8 +169,7 @@ const CHANGES = {
   'give-up': () => onADisk('give-up', async node => {
     await makeRoomFor(node);
     await dieWithACopy(node);
-    // A neighbour that reboots meanwhile waits for it, and then it may have a last copy.
-    if (!await remove(node, 60)) return restart(node, () => {});
+    if (!await remove(node, 60) && !await removeAtLast(node)) return restart(node, () => {});
     if (chance(0.5)) await rebuilt(node.site);
     say('returns', node.name, (await command(starting(node))).said);
     await on('read-without', [neighbourOf(node)], p => freeze(p, () => rest(5, 10)));
@@ -146,7 +183,7 @@ const CHANGES = {
     const ledgerIn = async where => (await Promise.all(tables.map(it => list(where, it.name)))).flat().map(it => it.key).filter(key => key.startsWith('ledger'));
     const before = (await Promise.all(sites().map(ledgerIn))).flat();
     await verb('cluster', 'add-site', site);
-    for (const server of of('server', site)) if (!await eventually('a new site serves', 600, () => listens(server), async () => (await ask(sites()[0], 'GET', '/v1/sites')).json)) throw new Error('no new site');
+    for (const server of of('server', site)) if (!await eventually('a new site serves', 600, async () => (await ask(server, 'GET', '/readyz')).status === 200, async () => (await ask(sites()[0], 'GET', '/v1/sites')).json)) throw new Error('no new site');
     useSite(site);
     say('the new site serves');
     const held = new Set(await ledgerIn(site));
@@ -165,7 +202,7 @@ async function storm(names, isOn) {
       for (const end = clock() + 15e3; tally.moves === moves && clock() < end;) await sleep(0.2);
     }
   };
-  await Promise.all([...range(2).map(() => lane(FAULTS)), lane(CHANGES)]);
+  await Promise.all([...range(2).map(() => lane({...FAULTS, ...RACK_FAULTS})), lane(CHANGES)]);
   for (const p of running('storage', 'server', 'mover')) check('no process ends by itself', alive(p), p.name);
 }
 

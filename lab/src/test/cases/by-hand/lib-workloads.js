@@ -41,6 +41,13 @@ const bursts = run => inEverySite(run, 3, async (site, client) => {
     const it = pick(keys), {table, key, state} = it;
     const call = async op => ({op, answer: await (op.op === 'get' ? read(site, table, key) : settle(site, op))});
     const calls = await Promise.all(range(pick([1, 1, 2, 4, 6])).map(i => sleep(between(0, 0.05)).then(() => call(i && chance(0.3) ? {op: 'get'} : anyWrite(run, table, key, state, it.stale)))));
+    if (run.has('collect') && calls.some(({answer}) => answer.status === 410)) {
+      // An earlier try of that write may have landed, so the key's state is no longer known.
+      count('keys given up after a 410');
+      run.forget(table, key);
+      keys[keys.indexOf(it)] = anew();
+      continue;
+    }
     const last = await call({op: 'get'}), writes = calls.filter(({op, answer}) => op.op !== 'get' && answer.status === 200);
     check('the calls on a key are linearizable', hasAnOrder(state, [...calls, last]), state, calls, last);
     for (const {op, answer} of writes) check('a write gets a greater version', answer.version > it.greatest, it.greatest, op, answer);
