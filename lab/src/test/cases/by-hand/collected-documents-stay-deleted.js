@@ -47,7 +47,14 @@ async function filled() {
     deleteAll: site => write('delete', doomed, site, i => i % 2 && {ifMatch: '*'}),
     /** Asks every pair of replicas, before a repair and after it. */
     async verify(when) {
-      await Promise.all(sites().map(async site => { for (const node of nodesOf(site)) await freeze(node, () => holds(when, site)); }));
+      await Promise.all(sites().map(async site => {
+        for (const node of nodesOf(site)) {
+          let asked;
+          // A replica that finds its damage only now needs the frozen one to catch up.
+          await freeze(node, () => Promise.race([asked = holds(when, site), sleep(20)]));
+          await asked;
+        }
+      }));
       await repair(t);
       for (const site of sites()) await holds(when, site);
       checkLogs();
@@ -65,7 +72,8 @@ async function collecting(t, order, where = east) {
     async goesAsFarAsItCan() {
       for (let turns = 90; turns && (await look()).state !== 'purged'; turns--) await sleep(0.5);
       await sleep(5);
-      say(JSON.stringify(await look()));
+      const {state, waitingFor} = await look();
+      say(state, waitingFor);
     },
     async erased(when, secrets = t.secrets) {
       if (await eventually(`a move shows erased ${when}`, 300, isErased, look)) equal(`no file holds what is erased ${when}`, filesWith(secrets), []);
@@ -104,15 +112,17 @@ const PARTS = {
     await sleep(1);
     const deletions = await t.deleteAll();
     await age();
-    await (await collecting(t)).erased('without faults');
-    await t.verify('without faults');
+    const it = await collecting(t);
+    await it.goesAsFarAsItCan();
     const reported = new Set();
     await eventually('a feed that is behind reports the deletions, or has expired', 30, async () => {
       const {status, json: {changes = [], ack}} = await ask(west, 'GET', `${feed}/changes?limit=1000`);
-      for (const it of changes) if (it.deleted) reported.add(it.key);
+      for (const {key, deleted} of changes) if (deleted) reported.add(key);
       if (ack) await ask(west, 'POST', `${feed}/acks`, {ack});
       return status === 410 || t.doomed.every(key => reported.has(key));
     }, () => reported.size);
+    await it.erased('without faults');
+    await t.verify('without faults');
     await ask(west, 'DELETE', feed);
     for (const shards of [undefined, 16]) {
       if (shards) await move(t, {shards});
