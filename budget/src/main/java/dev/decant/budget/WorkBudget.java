@@ -37,6 +37,7 @@ public class WorkBudget {
      */
     private static final double FEW_REQUESTS = 0.035;
 
+    private static final Duration FILLS_LINGER = Duration.ofSeconds(4);
     private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
     private static final double WEIGHT_OF_A_SAMPLE = 0.1;
 
@@ -48,6 +49,7 @@ public class WorkBudget {
     private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
     private CpuTicks ticks = CpuTicks.now();
     private long sampledAt = System.nanoTime();
+    private volatile long fillsUntil = sampledAt;
     private long sampledNanos;
     private long chargedNanos;
     private double restraint = 1;
@@ -71,6 +73,14 @@ public class WorkBudget {
     public void pay(WorkPriority priority, long cpuNanos) {
         queue.admit(priority, cpuNanos);
         spentNanos.addAndGet(cpuNanos);
+        if (priority.onceBegun() == WorkPriority.VERIFY) {
+            fillsUntil = System.nanoTime() + FILLS_LINGER.toNanos();
+        }
+    }
+
+    /** Whether a move has had a turn lately. */
+    public boolean isFilling() {
+        return fillsUntil - System.nanoTime() > 0;
     }
 
     /** For work that is paced elsewhere, and is done. The work that waits here gets what that leaves of the budget. */

@@ -37,6 +37,11 @@ public interface ProtocolLimits {
         return Duration.ofSeconds(5);
     }
 
+    /** One that a request has used within this time is loaded again at once. */
+    default Duration inDemandFor() {
+        return Duration.ofSeconds(3);
+    }
+
     /** At most so many at each heartbeat, which is one statement. */
     default int reloadsAtOnce() {
         return 32;

@@ -95,14 +95,14 @@ class PacerTest {
     void aHoldStopsEvenOverdueWorkButNoHandover() {
         world.await(control.hold(Duration.ofSeconds(8)));
         CompletableFuture<?> overdue = chunks(pacer(200 * MB, Pacer.UNLIMITED), 1, false, MB, MB);
-        Pacer handovers = new Pacer(ports, Limits.STANDARD, control, WorkPriority.HANDOVER);
+        Pacer handovers = new Pacer(ports, Limits.STANDARD::lanes, control, WorkPriority.HANDOVER);
 
         assertThat(secondsFor(chunks(handovers, 1, false, MB, MB))).isLessThan(0.2);
         assertThat(secondsFor(overdue)).isBetween(7.5, 8.5);
     }
 
     private Pacer pacer(long least, long most) {
-        return new Pacer(ports, Limits.STANDARD, control, WorkPriority.MOVE, () -> least, () -> most);
+        return new Pacer(ports, Limits.STANDARD::lanes, control, WorkPriority.MOVE, () -> least, () -> most);
     }
 
     /** Like a pass, it has only so many chunks on offer at a time. */

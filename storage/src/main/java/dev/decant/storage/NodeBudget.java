@@ -86,6 +86,11 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     }
 
     @Override
+    public boolean isFilling() {
+        return budget.isFilling();
+    }
+
+    @Override
     public double cores() {
         return budget.cores();
     }

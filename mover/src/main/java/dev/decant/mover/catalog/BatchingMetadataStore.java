@@ -61,7 +61,9 @@ public final class BatchingMetadataStore implements MetadataStore {
             if (gather.isZero()) {
                 return call.get();
             }
-            nextBatch = Async.sleep(loop, gather);
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            loop.after(gather, () -> metadata.together(() -> due.complete(null)));
+            nextBatch = due;
         }
         return nextBatch.thenCompose(due -> call.get());
     }

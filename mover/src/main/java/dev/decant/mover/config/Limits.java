@@ -50,7 +50,7 @@ public interface Limits extends ProtocolLimits {
 
     // Movers
 
-    /** Pages or chunks that one mover has in flight. */
+    /** Pages or chunks that one mover has in flight, in a small site. */
     default int lanes() {
         return 8;
     }
@@ -60,9 +60,14 @@ public interface Limits extends ProtocolLimits {
         return 256;
     }
 
-    /** The same for large tables, which queue apart. */
+    /** The same for large tables, which queue apart, in a small site. */
     default int largeMovesAtOnce() {
         return 16;
+    }
+
+    /** While clients are busy, a small site begins a move of a small table this often. */
+    default Duration betweenMoves() {
+        return Duration.ofMillis(20);
     }
 
     default long largeTableBytes() {
@@ -177,7 +182,11 @@ public interface Limits extends ProtocolLimits {
 
     /** The same for its large tables. */
     default int batchWindowOfLarge() {
-        return 64;
+        return 256;
+    }
+
+    default int batchQueueOfLarge() {
+        return 48;
     }
 
     default Duration batchRound() {

@@ -10,6 +10,7 @@ import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The chunks of a fill's two passes. One replica of the source loads a range, and another verifies it. */
 public final class FillChunks {
@@ -31,6 +33,9 @@ public final class FillChunks {
 
     /** An older baseline only has more rows logged, so the chunks of a few seconds share one. */
     private final Map<Shard, CompletableFuture<Optional<Baseline>>> baselines = new HashMap<>();
+
+    /** By the group that they go to. Its nodes keep each piece in memory until their budget lets them store it. */
+    private final Map<Long, ConcurrencyLimiter> largeLoads = new HashMap<>();
 
     public FillChunks(Replicas replicas, Settings settings) {
         this.replicas = replicas;
@@ -53,9 +58,14 @@ public final class FillChunks {
 
             @Override
             public CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority) {
-                return replicas.baselines()
-                        .of(pass)
-                        .thenCompose(sieves -> send(pass, sieves, copies(), rest, reach, priority));
+                Supplier<CompletableFuture<Chunk>> chunk = () -> replicas.baselines().of(pass).thenCompose(sieves -> send(pass, sieves, copies(), rest, reach, priority));
+                return copies() && reach > reach(true)
+                        ? largeLoads
+                                .computeIfAbsent(
+                                        Shard.of(pass.to(), rest.from()).group(),
+                                        first -> new ConcurrencyLimiter(settings.limits()::lanes))
+                                .pass(chunk)
+                        : chunk.get();
             }
         };
     }

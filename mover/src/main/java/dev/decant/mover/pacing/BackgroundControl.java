@@ -65,6 +65,11 @@ public final class BackgroundControl {
                 telling);
     }
 
+    /** This site's nodes that answered last time. */
+    List<NodeLoad> nodes() {
+        return nodes;
+    }
+
     /** As last read. */
     public BackgroundLimits limits() {
         return current;

@@ -1,6 +1,5 @@
 package dev.decant.mover.pacing;
 
-import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
@@ -8,6 +7,7 @@ import dev.decant.protocol.support.ConcurrencyLimiter;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -36,6 +36,7 @@ public final class Pacer {
     private final LongSupplier least;
     private final LongSupplier most;
     private final ByteRateLimiter cap;
+    private final IntSupplier lanes;
     private final ConcurrencyLimiter copies;
     private final ConcurrencyLimiter checks;
     private final ConcurrencyLimiter small;
@@ -43,14 +44,14 @@ public final class Pacer {
     private double bytesBehind;
     private long reckonedAt;
 
-    public Pacer(Ports ports, Limits limits, BackgroundControl control, WorkPriority priority) {
-        this(ports, limits, control, priority, () -> 0, () -> UNLIMITED);
+    public Pacer(Ports ports, IntSupplier lanes, BackgroundControl control, WorkPriority priority) {
+        this(ports, lanes, control, priority, () -> 0, () -> UNLIMITED);
     }
 
     /** The rates are in bytes a second. */
     public Pacer(
             Ports ports,
-            Limits limits,
+            IntSupplier lanes,
             BackgroundControl control,
             WorkPriority priority,
             LongSupplier least,
@@ -61,9 +62,14 @@ public final class Pacer {
         this.least = least;
         this.most = most;
         this.cap = new ByteRateLimiter(ports.loop(), most);
-        this.copies = new ConcurrencyLimiter(limits::lanes);
-        this.checks = new ConcurrencyLimiter(limits::lanes);
-        this.small = new ConcurrencyLimiter(() -> SMALL_LANES_PER_LANE * limits.lanes());
+        this.lanes = lanes;
+        this.copies = new ConcurrencyLimiter(lanes);
+        this.checks = new ConcurrencyLimiter(lanes);
+        this.small = new ConcurrencyLimiter(() -> SMALL_LANES_PER_LANE * lanes.getAsInt());
+    }
+
+    public int lanes() {
+        return lanes.getAsInt();
     }
 
     /** Under a cap, a larger chunk would be a burst followed by a long wait. */

@@ -6,15 +6,20 @@ import dev.decant.mover.capacity.DiskBudget;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.pacing.EvenStarts;
+import dev.decant.mover.pacing.SitePace;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -23,11 +28,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * One mover's queue of the moves ordered in its site. Each destination ring has a
  * lane for large tables and one for the rest, each with so many under way, so that hours of copying never stand before
- * a move of seconds. A move that needs a nearly full node takes up no room in its lane.
+ * a move of seconds. A move that needs a nearly full node takes up no room in its lane. Small moves begin at the {@link SitePace}.
  */
 final class AdmissionQueue {
     /** A node refuses a piece of a fill that would take it into its reserve. */
@@ -55,10 +61,16 @@ final class AdmissionQueue {
         final Set<Long> crowded = new HashSet<>();
 
         final Set<String> looking = new HashSet<>();
-        final int width;
+        final boolean isLarge;
+        final IntSupplier width;
 
-        Lane(int width) {
+        Lane(boolean isLarge, IntSupplier width) {
+            this.isLarge = isLarge;
             this.width = width;
+        }
+
+        boolean isFull() {
+            return underWay.size() >= width.getAsInt();
         }
 
         boolean isStalled(Ticket ticket) {
@@ -67,15 +79,15 @@ final class AdmissionQueue {
 
         /** Moves that are stalled fill the lane only for others of their kind. */
         boolean hasRoomFor(Ticket ticket) {
-            return underWay.size() < width
+            return !isFull()
                     || (!crowded.isEmpty()
                             && !isStalled(ticket)
-                            && underWay.stream().filter(it -> !isStalled(it)).count() < width);
+                            && underWay.stream().filter(it -> !isStalled(it)).count() < width.getAsInt());
         }
 
         Optional<Ticket> next() {
             return queued.stream()
-                    .filter(it -> underWay.size() < width || !isStalled(it))
+                    .filter(it -> !isFull() || !isStalled(it))
                     .findFirst()
                     .filter(this::hasRoomFor);
         }
@@ -97,11 +109,16 @@ final class AdmissionQueue {
     private final Limits limits;
 
     private final StorageSizer sizer;
+    private final SitePace pace;
+    private final EvenStarts starts;
     private final Consumer<String> wake;
     private final Map<String, Place> places = new HashMap<>();
-    private final Map<QueueKey, Lane> lanes = new HashMap<>();
+    private final Map<QueueKey, Lane> lanes = new LinkedHashMap<>();
+    private int refills;
 
-    AdmissionQueue(ProtocolLoop loop, Settings settings, StorageSizer sizer, Consumer<String> wake) {
+    AdmissionQueue(ProtocolLoop loop, Settings settings, StorageSizer sizer, SitePace pace, Consumer<String> wake) {
+        this.pace = pace;
+        this.starts = new EvenStarts(loop, pace::betweenStarts, this::refillAll);
         this.loop = loop;
         this.limits = settings.limits();
 
@@ -116,7 +133,7 @@ final class AdmissionQueue {
     CompletableFuture<Boolean> ask(String table, Order order) {
         return place(table, order).thenApply(this::lookForStalled).thenCompose(place -> {
             Lane lane = place.lane();
-            if (!lane.underWay.contains(place.ticket()) && !lane.hasRoomFor(place.ticket())) {
+            if (!lane.underWay.contains(place.ticket()) && !(lane.hasRoomFor(place.ticket()) && mayStartIn(lane))) {
                 lane.queued.add(place.ticket());
                 return CompletableFuture.completedFuture(false);
             }
@@ -141,8 +158,19 @@ final class AdmissionQueue {
         refill(lane);
     }
 
+    private boolean mayStartIn(Lane lane) {
+        return lane.isLarge || starts.tryStart();
+    }
+
+    /** The lanes take turns to be the first. */
+    private void refillAll() {
+        List<Lane> all = new ArrayList<>(lanes.values());
+        Collections.rotate(all, refills++);
+        all.forEach(this::refill);
+    }
+
     private void refill(Lane lane) {
-        for (Optional<Ticket> next = lane.next(); next.isPresent(); next = lane.next()) {
+        for (Optional<Ticket> next = lane.next(); next.isPresent() && mayStartIn(lane); next = lane.next()) {
             letIn(new Place(next.get(), lane));
             wake.accept(next.get().table());
         }
@@ -152,7 +180,7 @@ final class AdmissionQueue {
     private Place lookForStalled(Place place) {
         Lane lane = place.lane();
         String placement = place.ticket().placement();
-        if (lane.underWay.size() >= lane.width && lane.looking.add(placement)) {
+        if (lane.isFull() && lane.looking.add(placement)) {
             sizer.seating(placement).thenAccept(seating -> {
                 seating.ifPresent(lane::note);
                 refill(lane);
@@ -195,7 +223,8 @@ final class AdmissionQueue {
         String placement = order.target().orElseThrow().placement();
         QueueKey queueKey = new QueueKey(PlacementName.parse(placement).ring(), bytes >= limits.largeTableBytes());
         Lane lane = lanes.computeIfAbsent(
-                queueKey, first -> new Lane(queueKey.large() ? limits.largeMovesAtOnce() : limits.movesAtOnce()));
+                queueKey,
+                first -> new Lane(queueKey.large(), queueKey.large() ? pace::largeMovesAtOnce : limits::movesAtOnce));
         Place place = new Place(
                 new Ticket(
                         table,

@@ -5,6 +5,7 @@ import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
+import dev.decant.mover.pacing.SitePace;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.protocol.support.PeriodicTask;
@@ -43,6 +44,7 @@ public final class MoveScheduler {
             Settings settings,
             MoverMembership membership,
             BatchingDelay batchingDelay,
+            SitePace pace,
             MoveReconciler reconciler) {
         this.batchingDelay = batchingDelay;
         this.ports = ports;
@@ -51,7 +53,7 @@ public final class MoveScheduler {
         this.membership = membership;
         this.reconciler = reconciler;
         this.admission = new AdmissionQueue(
-                ports.loop(), settings, new StorageSizer(ports, limits, settings.placements()), this::wake);
+                ports.loop(), settings, new StorageSizer(ports, limits, settings.placements()), pace, this::wake);
 
         this.gate = new ConcurrencyLimiter(limits::turnsAtOnce);
     }

@@ -39,6 +39,7 @@ import java.util.stream.Stream;
  */
 final class BatchDriver {
     private static final int WATCHED_CLOSELY = 32;
+    private static final int LEAST_QUEUE = 64;
 
     /** A promoted item, and when to see whether it has been purged. */
     private record Retained(BatchItem item, long dueNanos) {}
@@ -62,6 +63,10 @@ final class BatchDriver {
 
     private DesiredState obeyed;
     private long reports;
+
+    /** How many small moves the last round ordered. */
+    private int lastOrdered = Integer.MAX_VALUE / 2;
+
     private long expiry;
     private long expiryNotedAt;
 
@@ -150,8 +155,11 @@ final class BatchDriver {
     }
 
     private CompletableFuture<Void> fillWindows(DesiredState desired) {
-        List<BatchItem> next = new ArrayList<>(next(false, limits.batchWindow()));
-        next.addAll(next(true, limits.batchWindowOfLarge()));
+        // Every round looks at each queued move, so the queue is only as long as the movers' pace needs.
+        int queue = Math.min(limits.batchQueue(), LEAST_QUEUE + 2 * lastOrdered);
+        List<BatchItem> next = new ArrayList<>(next(false, limits.batchWindow(), queue));
+        lastOrdered = next.size();
+        next.addAll(next(true, limits.batchWindowOfLarge(), limits.batchQueueOfLarge()));
         if (next.isEmpty()) {
             return Async.done();
         }
@@ -164,7 +172,7 @@ final class BatchDriver {
                         : Async.done());
     }
 
-    private List<BatchItem> next(boolean large, int window) {
+    private List<BatchItem> next(boolean large, int window, int queue) {
         List<BatchItem> moving =
                 in(Stage.MOVING).stream().filter(item -> isLarge(item) == large).toList();
         long queued = moving.stream().filter(this::isQueued).count();
@@ -172,7 +180,7 @@ final class BatchDriver {
                 in(Stage.WAITING).stream()
                         .filter(item -> isLarge(item) == large)
                         .sorted(comparingInt(item -> -item.move().priority()))
-                        .limit(Math.max(0, Math.min(window - moving.size(), limits.batchQueue() - queued)))
+                        .limit(Math.max(0, Math.min(window - moving.size(), queue - queued)))
                         .toList(),
                 Stage.MOVING);
     }

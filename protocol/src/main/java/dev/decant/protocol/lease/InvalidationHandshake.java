@@ -26,6 +26,11 @@ public final class InvalidationHandshake {
 
     private static final int ANSWERS_A_GATHERING = 32;
 
+    /** Each makes three calls to the catalog, and requests that need a view would queue behind those of a whole site. */
+    private static final int WOKEN_AT_ONCE = 8;
+
+    private static final Duration BETWEEN_WAKEUPS = Duration.ofMillis(12);
+
     /** An announcement on its way. */
     private record Unsent(InvalidationLog.Entry entry, List<CompletableFuture<Void>> waiters) {}
 
@@ -80,6 +85,11 @@ public final class InvalidationHandshake {
         return heard;
     }
 
+    /** How many this site had at the last look. */
+    public int servers() {
+        return servers.size();
+    }
+
     /** The servers that hold up the oldest handshake. */
     public List<String> awaited() {
         return awaited;
@@ -98,7 +108,7 @@ public final class InvalidationHandshake {
             announced = next.entry().number();
             stored.add(new Stored(announced, ports.loop().nanos(), next.waiters()));
             wake(servers);
-            ports.loop().after(FIRST_LOOK, watching::hurry);
+            ports.loop().after(FIRST_LOOK.plus(untilWakeup(servers.size() - 1)), watching::hurry);
             if (!asked.isEmpty()) {
                 announcing.hurry();
             }
@@ -115,7 +125,16 @@ public final class InvalidationHandshake {
     }
 
     private void wake(List<ServerRegistry.Server> some) {
-        some.forEach(server -> ports.wakeup().wake(server.heartbeat().wakeup()));
+        some.stream()
+                .limit(WOKEN_AT_ONCE)
+                .forEach(server -> ports.wakeup().wake(server.heartbeat().wakeup()));
+        if (some.size() > WOKEN_AT_ONCE) {
+            ports.loop().after(BETWEEN_WAKEUPS, () -> wake(some.subList(WOKEN_AT_ONCE, some.size())));
+        }
+    }
+
+    private static Duration untilWakeup(int index) {
+        return BETWEEN_WAKEUPS.multipliedBy(index / WOKEN_AT_ONCE);
     }
 
     private Unsent gather() {
@@ -154,7 +173,7 @@ public final class InvalidationHandshake {
                 .filter(server -> !server.leaseEndsWithin(server.still()) && !server.leaseEndsWithin(age))
                 .toList();
         awaited = leased.stream().map(ServerRegistry.Server::name).toList();
-        if (age.compareTo(WAKE_AGAIN_AFTER) > 0) {
+        if (age.compareTo(WAKE_AGAIN_AFTER.plus(untilWakeup(servers.size() - 1))) > 0) {
             wake(leased);
         }
         if (awaited.isEmpty()) {

@@ -7,13 +7,16 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -23,6 +26,7 @@ public final class ViewCache {
     public static final class Entry {
         private final CompletableFuture<TableView> view = new CompletableFuture<>();
         private boolean stale;
+        private OptionalLong usedAt = OptionalLong.empty();
 
         public CompletableFuture<TableView> view() {
             return view;
@@ -36,6 +40,7 @@ public final class ViewCache {
     private final ProtocolLoop loop;
     private final String site;
     private final Catalog catalog;
+    private final MetadataStore metadata;
     private final ProtocolLimits limits;
     private final EventListener events;
     private final PeriodicTask reloading;
@@ -44,10 +49,14 @@ public final class ViewCache {
     /** The tables that were cached until an announcement, and when that came, the earliest first. */
     private final Map<String, Long> announcedAt = new LinkedHashMap<>();
 
+    /** The stale entries of tables that requests have used lately. */
+    private final Map<String, Entry> inDemand = new LinkedHashMap<>();
+
     public ViewCache(Ports ports, String site, Catalog catalog, ProtocolLimits limits) {
         this.site = site;
         this.loop = ports.loop();
         this.catalog = catalog;
+        this.metadata = ports.metadata();
         this.limits = limits;
         this.events = ports.events();
         this.reloading = new PeriodicTask(ports, limits::heartbeat, this::reloadSome);
@@ -58,6 +67,12 @@ public final class ViewCache {
     }
 
     public Entry entry(String table) {
+        Entry entry = loaded(table);
+        entry.usedAt = OptionalLong.of(loop.nanos());
+        return entry;
+    }
+
+    private Entry loaded(String table) {
         Entry entry = entries.get(table);
         return entry != null ? entry : load(table);
     }
@@ -105,6 +120,25 @@ public final class ViewCache {
             }
         }
         forget(table, entry);
+        if (entry.usedAt.isPresent()
+                && loop.nanos() - entry.usedAt.getAsLong()
+                        < limits.inDemandFor().toNanos()
+                && inDemand.size() < limits.reloadsAtOnce()) {
+            if (inDemand.isEmpty()) {
+                loop.execute(() -> metadata.together(this::reloadThoseInDemand));
+            }
+            inDemand.put(table, entry);
+        }
+    }
+
+    /** A move announces its table four times, and each would else keep a request waiting on every server. */
+    private void reloadThoseInDemand() {
+        inDemand.forEach((table, stale) -> {
+            if (!entries.containsKey(table)) {
+                load(table).usedAt = stale.usedAt;
+            }
+        });
+        inDemand.clear();
     }
 
     void markAllStale(String why) {
@@ -124,7 +158,9 @@ public final class ViewCache {
                 .map(Map.Entry::getKey)
                 .toList();
         due.forEach(announcedAt::remove);
-        return Async.map(due, table -> entry(table).view());
+        List<CompletableFuture<TableView>> views = new ArrayList<>();
+        metadata.together(() -> due.forEach(table -> views.add(loaded(table).view())));
+        return Async.map(views, view -> view);
     }
 
     private Entry load(String table) {

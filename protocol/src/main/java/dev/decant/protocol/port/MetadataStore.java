@@ -40,6 +40,11 @@ public interface MetadataStore {
         return OptionalLong.empty();
     }
 
+    /** The calls that this makes may share requests, at the price of a turn of the loop. */
+    default void together(Runnable calls) {
+        calls.run();
+    }
+
     /** Like {@link #read}, at a quorum of every site: what one site's quorum had, all have when it returns. */
     CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit);
 }

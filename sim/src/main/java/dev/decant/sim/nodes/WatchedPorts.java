@@ -64,6 +64,11 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     }
 
     @Override
+    public void together(Runnable calls) {
+        real.metadata().together(calls);
+    }
+
+    @Override
     public OptionalLong siteEpoch() {
         return real.metadata().siteEpoch();
     }

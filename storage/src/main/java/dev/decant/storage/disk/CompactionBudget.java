@@ -4,6 +4,11 @@ package dev.decant.storage.disk;
 public interface CompactionBudget {
     boolean isHeld();
 
+    /** Whether moves are using the budget. */
+    default boolean isFilling() {
+        return false;
+    }
+
     /** May be infinite. */
     double cores();
 

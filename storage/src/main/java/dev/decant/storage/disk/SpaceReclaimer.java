@@ -49,6 +49,9 @@ final class SpaceReclaimer {
     private final Set<Deleted> waiting = ConcurrentHashMap.newKeySet();
     private volatile Set<Deleted> notWorthIt = Set.of();
 
+    /** Those whose whole files have been dropped. */
+    private volatile Set<Deleted> stripped = Set.of();
+
     SpaceReclaimer(Database database, SyncWriter writer) {
         this.database = database;
         this.writer = writer;
@@ -73,7 +76,7 @@ final class SpaceReclaimer {
         byte[] key = (PREFIX + UUID.randomUUID()).getBytes(UTF_8);
         byte[] value = Tagged.encode(new Stored(range.column().name(), range.from(), range.to()));
         long sequence = database.use(RocksDB::getLatestSequenceNumber);
-        writer.write(batch -> batch.put(database.own(), key, value), value.length, false);
+        writer.writeWithNext(batch -> batch.put(database.own(), key, value));
         waiting.add(new Deleted(range, key, sequence, System.nanoTime()));
     }
 
@@ -82,8 +85,13 @@ final class SpaceReclaimer {
         return !notWorthIt.containsAll(waiting);
     }
 
-    /** Blocks while it compacts. One thread calls it, every second or so. */
-    void reclaim(BooleanSupplier isHeld) {
+    /**
+     * Blocks while it compacts. One thread calls it, every second or so.
+     *
+     * @param isPatient has it only drop whole files, until a range is due. During a batch, the same files would else be written again after every few purges
+     */
+    void reclaim(BooleanSupplier isHeld, boolean isPatient) {
+        writer.hurry();
         if (waiting.isEmpty() || isHeld.getAsBoolean()) {
             return;
         }
@@ -94,19 +102,23 @@ final class SpaceReclaimer {
                 .filter(it -> it.sequence <= oldestSnapshot)
                 .sorted(Comparator.comparing(it -> it.range.from(), Arrays::compareUnsigned))
                 .toList();
-        if (notWorthIt.containsAll(free) && free.stream().noneMatch(SpaceReclaimer::isDue)) {
+        for (Column column : Column.values()) {
+            dropWholeFiles(
+                    column,
+                    free.stream()
+                            .filter(it -> it.range.column() == column && !stripped.contains(it))
+                            .map(Deleted::range)
+                            .toList());
+        }
+        stripped = new HashSet<>(free);
+        if ((isPatient || notWorthIt.containsAll(free)) && free.stream().noneMatch(SpaceReclaimer::isDue)) {
             return;
         }
         Set<Deleted> left = new HashSet<>();
         for (Column column : Column.values()) {
             List<Deleted> ofColumn =
                     free.stream().filter(it -> it.range.column() == column).toList();
-            dropWholeFiles(
-                    column,
-                    ofColumn.stream()
-                            .filter(it -> !notWorthIt.contains(it))
-                            .map(Deleted::range)
-                            .toList());
+
             for (List<Deleted> near : gather(ofColumn)) {
                 if (!isWorthCompacting(near)) {
                     left.addAll(near);

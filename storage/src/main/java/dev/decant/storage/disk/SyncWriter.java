@@ -79,6 +79,19 @@ final class SyncWriter {
         return add(new Job(changes, null, bytes + BYTES_OF_A_JOB, isForClients, new CompletableFuture<>()));
     }
 
+    /** For a few bytes that are not worth a sync of their own. They wait for the next, or for {@link #hurry}. */
+    synchronized void writeWithNext(Changes changes) {
+        if (!isClosing) {
+            queue.add(new Job(changes, null, 0, false, new CompletableFuture<>()));
+        }
+    }
+
+    synchronized void hurry() {
+        if (!queue.isEmpty()) {
+            notifyAll();
+        }
+    }
+
     /** Runs in its turn among the writes. It alone may call {@link #commit} and {@link #ingest}. */
     CompletableFuture<Void> alone(Database.Action action) {
         return add(new Job(null, action, BYTES_OF_A_JOB, false, new CompletableFuture<>()));

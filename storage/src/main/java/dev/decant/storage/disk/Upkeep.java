@@ -122,7 +122,9 @@ final class Upkeep implements AutoCloseable {
     }
 
     void reclaim() {
-        forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld));
+        Disks.Space space = room.space();
+        boolean isPatient = budget.isFilling() && space.freeBytes() > space.usedBytes();
+        forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld, isPatient));
         forEachDisk(disk -> disk.eraser().work(budget::isHeld));
         forEachDisk(disk -> disk.smallFiles().merge(budget::isHeld));
         forEachDisk(disk -> disk.scrubber().checkIfDue(budget::isHeld));

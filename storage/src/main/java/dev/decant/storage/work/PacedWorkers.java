@@ -49,7 +49,6 @@ public final class PacedWorkers implements Workers {
     private final Semaphore freeThreads;
     private final Starvation starvation = new Starvation();
     private final Map<WorkPriority, Line> lines = new EnumMap<>(WorkPriority.class);
-    private final AtomicInteger waiting = new AtomicInteger();
 
     public PacedWorkers(String node, Executor loop, WorkBudget budget, int cores, LongSupplier threadCpuNanos) {
         this.node = node;
@@ -90,22 +89,28 @@ public final class PacedWorkers implements Workers {
     }
 
     @Override
+    public double cores() {
+        return budget.cores();
+    }
+
+    @Override
     public NodeLoad follow(BackgroundPolicy policy) {
         return budget.follow(policy, node);
     }
 
     /** The paced pieces that have not begun. */
     public int waiting() {
-        return waiting.get();
+        return lines.values().stream().mapToInt(it -> it.queued.get()).sum();
     }
 
     private final class Line implements Executor {
         private final WorkPriority priority;
         private final ExecutorService turns = Pools.of("work-turn", 1, MOST_QUEUED);
         private final AtomicLong owedNanos = new AtomicLong();
+        private final AtomicInteger queued = new AtomicInteger();
         private int running;
 
-        /** A piece is paid for beforehand, at the last one's cost, so that pieces begin evenly and not all at once. */
+        /** The next piece waits until this one is paid for, at the last one's cost. So pieces begin evenly, and a lone one at once. */
         private volatile long lastNanos = Duration.ofMillis(1).toNanos();
 
         Line(WorkPriority priority) {
@@ -115,7 +120,7 @@ public final class PacedWorkers implements Workers {
         @Override
         public void execute(Runnable piece) {
             turns.execute(() -> admit(piece));
-            waiting.incrementAndGet();
+            queued.incrementAndGet();
         }
 
         /** What a piece costs is known only at its end. After a cheap one, dear ones would else begin on all cores at once. */
@@ -136,23 +141,35 @@ public final class PacedWorkers implements Workers {
             notifyAll();
         }
 
-        private void admit(Runnable piece) {
-            boolean canWait = priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER;
-            enter(canWait ? budget.cores() : Double.POSITIVE_INFINITY);
-            long paid = lastNanos;
-            owedNanos.addAndGet(paid);
+        /** It waits for a turn even if nothing is owed. */
+        private void pay() {
             do {
                 long part = Math.max(0, Math.min(owedNanos.get(), MOST_NANOS_AT_ONCE));
                 budget.pay(priority, part);
                 owedNanos.addAndGet(-part);
             } while (owedNanos.get() > 0);
+        }
+
+        /** Else the next piece would pay for the last, however long after it came. */
+        private void payMeanwhile() {
+            if (owedNanos.get() > MOST_NANOS_AT_ONCE && queued.get() == 0) {
+                turns.execute(this::pay);
+            }
+        }
+
+        private void admit(Runnable piece) {
+            boolean canWait = priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER;
+            enter(canWait ? budget.cores() : Double.POSITIVE_INFINITY);
+            pay();
+            long paid = lastNanos;
+            owedNanos.addAndGet(paid);
             freeThreads.acquireUninterruptibly();
-            waiting.decrementAndGet();
+            queued.decrementAndGet();
             long began = System.nanoTime();
             boolean givesWay = canWait && !starvation.lasts(began);
             (givesWay ? idle : ordinary).execute(() -> {
                 long before = threadCpuNanos.getAsLong();
-                long waitedBefore = Starvation.waitedNanos() - (System.nanoTime() - began);
+                long waitedBefore = givesWay ? Starvation.waitedNanos() - (System.nanoTime() - began) : 0;
                 try {
                     piece.run();
                 } finally {
@@ -167,6 +184,7 @@ public final class PacedWorkers implements Workers {
                     }
                     freeThreads.release();
                     leave();
+                    payMeanwhile();
                 }
             });
         }

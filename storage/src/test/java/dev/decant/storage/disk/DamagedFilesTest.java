@@ -296,7 +296,7 @@ class DamagedFilesTest {
         history.add(Rows.in(disk));
         disk.reclaim(Column.ROWS, Rows.bytes("m"), Rows.bytes("n"));
         AtomicBoolean isHeld = new AtomicBoolean();
-        disk.reclaimer().reclaim(() -> isHeld.getAndSet(true));
+        disk.reclaimer().reclaim(() -> isHeld.getAndSet(true), false);
         write("z", 1);
         shutDown();
         assertThat(after(() -> cut(last(LOG), 0))).isEqualTo(Outcome.OLD);

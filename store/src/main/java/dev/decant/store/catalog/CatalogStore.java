@@ -22,6 +22,7 @@ import dev.decant.store.quorum.QuorumRows;
 import dev.decant.store.quorum.Quorums;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,11 @@ final class CatalogStore implements MetadataStore {
             return pollsOf(group)
                     .poll(charter.catalog(group), partition.name(), from, limit, () -> read(partition, from, limit));
         });
+    }
+
+    @Override
+    public void together(Runnable some) {
+        calls.together(some);
     }
 
     private Polls pollsOf(long group) {
@@ -266,16 +272,12 @@ final class CatalogStore implements MetadataStore {
             return CompletableFuture.completedFuture(pages.get(0));
         }
         Optional<Key> next = pages.stream().flatMap(it -> it.next().stream()).min(Comparator.naturalOrder());
-        Map<Key, Row> merged = new TreeMap<>();
-        pages.stream()
-                .flatMap(it -> it.rows().stream())
-                .filter(row -> next.isEmpty() || row.key().compareTo(next.get()) < 0)
-                .forEach(row -> merged.merge(row.key(), intact(row), Row::merge));
-        List<Lines.Extent> erased = merged.values().stream()
+        Collection<Row> merged = merge(pages, next);
+        List<Lines.Extent> erased = merged.stream()
                 .map(Lines.Extent::of)
                 .takeWhile(Lines.Extent::isRange)
                 .toList();
-        List<Row> living = merged.values().stream()
+        List<Row> living = merged.stream()
                 .filter(row -> erased.stream().noneMatch(it -> it.hides(Lines.Extent.of(row))))
                 .toList();
         return Async.map(sides, side -> {
@@ -285,6 +287,19 @@ final class CatalogStore implements MetadataStore {
                             : side.give.apply(lacking).thenAccept(given -> {});
                 })
                 .thenApply(given -> new Lines.Page(living, next));
+    }
+
+    /** Nearly always the pages are the same. */
+    private static Collection<Row> merge(List<Lines.Page> pages, Optional<Key> next) {
+        if (!pages.isEmpty() && pages.stream().allMatch(pages.get(0)::equals)) {
+            return pages.get(0).rows().stream().map(CatalogStore::intact).toList();
+        }
+        Map<Key, Row> merged = new TreeMap<>();
+        pages.stream()
+                .flatMap(it -> it.rows().stream())
+                .filter(row -> next.isEmpty() || row.key().compareTo(next.get()) < 0)
+                .forEach(row -> merged.merge(row.key(), intact(row), Row::merge));
+        return merged.values();
     }
 
     private static Row intact(Row row) {

@@ -39,6 +39,10 @@ final class SharedCalls {
                         write.original));
     }
 
+    void together(Runnable calls) {
+        reads.together(() -> writes.together(calls));
+    }
+
     CompletableFuture<Void> write(String site, Shard shard, List<Row> rows, boolean original) {
         long bytes = rows.stream().mapToLong(Row::bytes).sum();
         return writes.add(new Write(new Place(site, shard), original), rows, bytes)

@@ -41,6 +41,16 @@ final class TurnBatches<K, I, R> {
         this.send = send;
     }
 
+    /** None of the items that this adds goes alone. */
+    void together(Runnable adding) {
+        underWay += FEW_CALLS;
+        try {
+            adding.run();
+        } finally {
+            underWay -= FEW_CALLS;
+        }
+    }
+
     CompletableFuture<Share<R>> add(K key, I item, long weight) {
         if (underWay < FEW_CALLS) {
             return call(key, List.of(item)).thenApply(result -> new Share<>(result, 0));

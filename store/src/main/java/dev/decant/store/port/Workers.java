@@ -28,6 +28,11 @@ public interface Workers {
         return pace.isPresent() ? paced(pace.get(), work) : now(work);
     }
 
+    /** How many the budget allows now. May be infinite. */
+    default double cores() {
+        return Double.POSITIVE_INFINITY;
+    }
+
     /** Takes what operators have said of background work, and tells how the cores are spent. */
     NodeLoad follow(BackgroundPolicy policy);
 }

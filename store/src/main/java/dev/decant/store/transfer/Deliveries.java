@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,6 +36,9 @@ final class Deliveries {
     /** Of each priority, so that work which is held does not stand before work which is not. */
     private static final int PIECES_IN_MEMORY = 4;
 
+    /** For each core of its budget, a node sends this much in a second. That takes about the whole core at each end. */
+    private static final double BYTES_PER_CORE = 400e6;
+
     private final ProtocolLoop loop;
     private final Duration grace;
     private final Map<Optional<WorkPriority>, ConcurrencyLimiter> room = new HashMap<>();
@@ -45,6 +49,8 @@ final class Deliveries {
     /** The nodes that have taken no piece since one was overdue. They get no grace. */
     private final Set<String> silent = new HashSet<>();
 
+    private OptionalLong sentUntil = OptionalLong.empty();
+
     Deliveries(ProtocolLoop loop, StoreLimits limits) {
         this.loop = loop;
         this.grace = limits.callTimeout();
@@ -53,6 +59,14 @@ final class Deliveries {
     <T> CompletableFuture<T> withRoom(Optional<WorkPriority> pace, Supplier<CompletableFuture<T>> piece) {
         return room.computeIfAbsent(pace, first -> new ConcurrencyLimiter(() -> PIECES_IN_MEMORY))
                 .pass(piece);
+    }
+
+    /** How long a part has to wait. Sockets are served by the loops, so a piece in one burst would take a small machine from its clients. */
+    Duration bookPart(int bytes, double cores) {
+        long now = loop.nanos();
+        long wait = Math.max(0, sentUntil.orElse(now) - now);
+        sentUntil = OptionalLong.of(now + wait + (long) (1e9 * bytes / (BYTES_PER_CORE * cores)));
+        return Duration.ofNanos(wait);
     }
 
     CompletableFuture<Void> deliver(Receivers to, Function<Holder, CompletableFuture<?>> send) {

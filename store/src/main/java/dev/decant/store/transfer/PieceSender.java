@@ -6,7 +6,6 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
-import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -23,7 +22,6 @@ import dev.decant.store.transfer.TransferCalls.Outcome;
 import dev.decant.store.transfer.TransferCalls.Send;
 import dev.decant.store.transfer.TransferCalls.Source;
 import dev.decant.store.transfer.TransferCalls.Verify;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * The source's side of a fill, and of a copy between replicas. Either goes over the shard twice, in pieces that each come from a
@@ -42,8 +39,6 @@ import java.util.stream.IntStream;
  */
 final class PieceSender {
     private static final int LEAVES_OF_EACH_SIZE = 8;
-
-    private static final int FAR_PARTS_AT_ONCE = 16;
 
     private record Digests(Verify request, Extent extent) {}
 
@@ -98,7 +93,11 @@ final class PieceSender {
                                     return pack(snapshot, send, rest, packer, id);
                                 }
                             })))
-                    .thenCompose(piece -> deliver(send, piece, wanted));
+                    .thenCompose(piece -> deliveries
+                            .deliver(
+                                    send.to(),
+                                    new Courier(bench, deliveries, piece.request, piece.parts, wanted)::bringTo)
+                            .thenApply(delivered -> piece.extent));
         });
     }
 
@@ -125,45 +124,6 @@ final class PieceSender {
                 () -> new Parcel.Builder(target, () -> bench.run().images().builder(cold), bench.limits()),
                 bench.limits(),
                 taken);
-    }
-
-    /** To one receiver after another, while they keep up. An ingest stops a replica's writes, and clients then have the other two. */
-    private CompletableFuture<Extent> deliver(Send send, Piece piece, BooleanSupplier wanted) {
-        var last = new Object() {
-            CompletableFuture<Void> hasHadItsTurn = Async.done();
-        };
-        Extent extent = piece.extent;
-        return deliveries
-                .deliver(send.to(), holder -> {
-                    if (piece.parts.isEmpty()) {
-                        return ship(piece, holder, wanted);
-                    }
-                    CompletableFuture<Void> turn = last.hasHadItsTurn;
-                    CompletableFuture<Void> over = new CompletableFuture<>();
-                    last.hasHadItsTurn = over;
-                    return turn.thenCompose(begun -> {
-                                bench.ports().loop().after(bench.limits().receiversTurn(), () -> over.complete(null));
-                                return ship(piece, holder, wanted);
-                            })
-                            .whenComplete((taken, failure) -> over.complete(null));
-                })
-                .thenApply(delivered -> extent);
-    }
-
-    private CompletableFuture<Outcome> ship(Piece piece, Holder to, BooleanSupplier wanted) {
-        long id = piece.request.ahead().map(TransferCalls.Manifest::shipment).orElse(0L);
-        Duration timeout = bench.limits().callTimeout().multipliedBy(3);
-        return Async.forEach(
-                        IntStream.range(0, piece.parts.size()).boxed().toList(),
-                        to.site().equals(bench.site()) ? 1 : FAR_PARTS_AT_ONCE,
-                        index -> bench.quorums()
-                                .peers()
-                                .call(
-                                        to,
-                                        TransferCalls.PART,
-                                        new TransferCalls.Part(id, index, piece.parts.get(index)),
-                                        timeout))
-                .thenCompose(sent -> bench.errands().run(to, TransferCalls.LOAD, piece.request, wanted));
     }
 
     private Piece pack(ReplicaSnapshot snapshot, Send send, KeySpan rest, Packer packer, long id) {

@@ -1,0 +1,105 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Holder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Brings one piece to one receiver after another, while they keep up. An ingest stops a replica's writes, and clients then have the
+ * other two.
+ */
+final class Courier {
+    private static final int FAR_PARTS_AT_ONCE = 16;
+
+    /** A loop's timers are no finer. */
+    private static final Duration LEAST_REST = Duration.ofMillis(2);
+
+    private final Workbench bench;
+    private final ProtocolLoop loop;
+    private final Deliveries deliveries;
+    private final TransferCalls.Load load;
+    private final List<byte[]> parts;
+    private final BooleanSupplier wanted;
+    private CompletableFuture<Void> lastTurn = Async.done();
+
+    private final class Turn {
+        final CompletableFuture<Void> over = new CompletableFuture<>();
+
+        /** The sender's own rests do not count against a receiver. */
+        Duration rested = Duration.ZERO;
+
+        void endAfter(Duration time) {
+            rested = Duration.ZERO;
+            loop.after(time, () -> {
+                if (rested.isZero()) {
+                    over.complete(null);
+                } else {
+                    endAfter(rested);
+                }
+            });
+        }
+    }
+
+    Courier(
+            Workbench bench,
+            Deliveries deliveries,
+            TransferCalls.Load load,
+            List<byte[]> parts,
+            BooleanSupplier wanted) {
+        this.bench = bench;
+        this.loop = bench.ports().loop();
+        this.deliveries = deliveries;
+        this.load = load;
+        this.parts = parts;
+        this.wanted = wanted;
+    }
+
+    CompletableFuture<TransferCalls.Outcome> bringTo(Holder holder) {
+        Turn turn = new Turn();
+        if (parts.isEmpty()) {
+            return ship(holder, turn);
+        }
+        CompletableFuture<Void> before = lastTurn;
+        lastTurn = turn.over;
+        return before.thenCompose(begun -> {
+                    turn.endAfter(bench.limits().receiversTurn());
+                    return ship(holder, turn);
+                })
+                .whenComplete((taken, failure) -> turn.over.complete(null));
+    }
+
+    private CompletableFuture<TransferCalls.Outcome> ship(Holder to, Turn turn) {
+        long id = load.ahead().map(TransferCalls.Manifest::shipment).orElse(0L);
+        Duration timeout = bench.limits().callTimeout().multipliedBy(3);
+        return Async.forEach(
+                        IntStream.range(0, parts.size()).boxed().toList(),
+                        to.site().equals(bench.site()) ? 1 : FAR_PARTS_AT_ONCE,
+                        index -> restBefore(parts.get(index), turn)
+                                .thenCompose(rested -> bench.quorums()
+                                        .peers()
+                                        .call(
+                                                to,
+                                                TransferCalls.PART,
+                                                new TransferCalls.Part(id, index, parts.get(index)),
+                                                timeout)))
+                .thenCompose(sent -> bench.errands().run(to, TransferCalls.LOAD, load, wanted));
+    }
+
+    private CompletableFuture<Void> restBefore(byte[] part, Turn turn) {
+        Duration rest = load.pace().equals(Optional.of(WorkPriority.MOVE))
+                ? deliveries.bookPart(part.length, bench.ports().workers().cores())
+                : Duration.ZERO;
+        if (rest.compareTo(LEAST_REST) < 0) {
+            return Async.done();
+        }
+        turn.rested = turn.rested.plus(rest);
+        return Async.sleep(loop, rest);
+    }
+}
