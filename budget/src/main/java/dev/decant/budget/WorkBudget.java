@@ -28,6 +28,9 @@ public class WorkBudget {
     /** Moves and compaction must end, however busy the node is. */
     private static final double LEAST_SHARE = 0.05;
 
+    /** Also on a machine of one or two cores, where that share would move less than 1 MB a second. */
+    private static final double LEAST_CORES = 0.15;
+
     /** Work that is only {@linkplain #charge charged} must not shut out a handover. */
     private static final double LEAST_PART_LEFT = 0.25;
 
@@ -145,7 +148,9 @@ public class WorkBudget {
         double taken = Math.max(0, requests);
         return policy.sharePercent() > 0
                 ? policy.sharePercent() / 100.0
-                : Math.max(LEAST_SHARE, restraint * (1 - taken) * FEW_REQUESTS / (FEW_REQUESTS + taken));
+                : Math.max(
+                        Math.max(LEAST_SHARE, LEAST_CORES / ownCores.getAsInt()),
+                        restraint * (1 - taken) * FEW_REQUESTS / (FEW_REQUESTS + taken));
     }
 
     private static int percent(double share) {

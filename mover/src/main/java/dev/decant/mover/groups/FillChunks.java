@@ -58,7 +58,9 @@ public final class FillChunks {
 
             @Override
             public CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority) {
-                Supplier<CompletableFuture<Chunk>> chunk = () -> replicas.baselines().of(pass).thenCompose(sieves -> send(pass, sieves, copies(), rest, reach, priority));
+                Supplier<CompletableFuture<Chunk>> chunk = () -> replicas.baselines()
+                        .of(pass)
+                        .thenCompose(sieves -> send(pass, sieves, copies(), rest, reach, priority));
                 return copies() && reach > reach(true)
                         ? largeLoads
                                 .computeIfAbsent(

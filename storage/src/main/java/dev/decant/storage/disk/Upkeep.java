@@ -35,6 +35,14 @@ final class Upkeep implements AutoCloseable {
 
     private static final long LEAST_BYTES_PER_SECOND = 4 << 20;
 
+    /** Compaction's part of the budget while moves want it too. */
+    private static final double PART_BESIDE_FILLS = 0.25;
+
+    /** A halt throws away what a compaction has written, so between short holds a long one would never end. It crawls through them. */
+    static final int LOOKS_OF_A_SHORT_HOLD = 24;
+
+    private static final long CRAWLING_BYTES_PER_SECOND = 128 << 10;
+
     /** With less room than this, write buffers of some size are flushed, since their rows count twice until then. */
     private static final long TIGHT_BYTES = 64 << 20;
 
@@ -51,6 +59,7 @@ final class Upkeep implements AutoCloseable {
     private final Set<RocksDisk> halted = new HashSet<>();
     private final CompactionTurns<RocksDisk> turns = new CompactionTurns<>();
     private int looksDeferred;
+    private int looksHeld;
     private long chargedBytes;
     private long countedRows;
     private long countedAt = System.nanoTime();
@@ -149,6 +158,10 @@ final class Upkeep implements AutoCloseable {
         chargedBytes += compacted;
         budget.charge(compacted * NANOS_PER_BYTE);
         boolean isHeld = budget.isHeld();
+        looksHeld = isHeld ? looksHeld + 1 : 0;
+        // The pace is back one look before the halt, which waits for the compaction's read.
+        boolean crawls = isHeld && looksHeld < LOOKS_OF_A_SHORT_HOLD;
+        boolean isShortHold = isHeld && looksHeld <= LOOKS_OF_A_SHORT_HOLD;
         boolean isDeferred = looksDeferred > 0;
         looksDeferred = Math.max(0, looksDeferred - 1);
         room.measure();
@@ -159,7 +172,7 @@ final class Upkeep implements AutoCloseable {
             forEachDisk(disk -> {
                 boolean isFarBehind = isFarBehind(disk.database());
                 isAnyFarBehind.compareAndSet(false, isFarBehind);
-                boolean waits = isHeld || (isDeferred && !disk.isTidying());
+                boolean waits = (isHeld && !(isShortHold && isRunning(disk))) || (isDeferred && !disk.isTidying());
                 if (!turns.allows(disk) || (waits && !isFarBehind)) {
                     if (halted.add(disk)) {
                         disk.database().run(RocksDB::abortAllCompactions);
@@ -169,16 +182,22 @@ final class Upkeep implements AutoCloseable {
                 }
             });
         }
-        long allowed = Math.max(LEAST_BYTES_PER_SECOND, (long) (budget.cores() * 1e9 / NANOS_PER_BYTE));
+        double cores = budget.cores() * (budget.isFilling() ? PART_BESIDE_FILLS : 1);
+        long allowed = crawls && !turns.isShort()
+                ? CRAWLING_BYTES_PER_SECOND
+                : Math.max(LEAST_BYTES_PER_SECOND, (long) (cores * 1e9 / NANOS_PER_BYTE));
         // It writes no more than it reads, so at this pace it is halted before it has filled the disk.
         long safe = Math.max(LEAST_BYTES_PER_SECOND, room.usableBytes() / 2);
         engine.paceCompaction(Math.min(safe, isAnyFarBehind.get() ? RocksEngine.UNLIMITED : allowed));
     }
 
     private static boolean isCompacting(RocksDisk disk) {
+        return disk.isTidying() || isRunning(disk);
+    }
+
+    private static boolean isRunning(RocksDisk disk) {
         try {
-            return disk.isTidying()
-                    || disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
+            return disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
         } catch (DiskFailure told) {
             return false;
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.budget.Pools;
 import dev.decant.budget.WorkBudget;
+import dev.decant.os.FullCompiler;
 import dev.decant.os.IdleClass;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.NodeLoad;
@@ -159,6 +160,10 @@ public final class PacedWorkers implements Workers {
 
         private void admit(Runnable piece) {
             boolean canWait = priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER;
+            if (priority.onceBegun() == WorkPriority.VERIFY && !budget.isFilling()) {
+                // The first moves bring much new code, and compiling it takes a quarter of a small node's CPU.
+                FullCompiler.giveWay();
+            }
             enter(canWait ? budget.cores() : Double.POSITIVE_INFINITY);
             pay();
             long paid = lastNanos;

@@ -12,10 +12,15 @@ import java.time.Duration;
 final class Starvation {
     private static final long LEAST_NANOS = Duration.ofMillis(100).toNanos();
     private static final int TIMES_ITS_CPU = 10;
+
+    /** A single core that clients keep busy has a piece wait now and then. That is what the idle class is for. */
+    private static final long TOLERATED_NANOS = Duration.ofMillis(500).toNanos();
+
     private static final long FIRST_SPELL_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long LONGEST_SPELL_NANOS = Duration.ofMinutes(10).toNanos();
 
     private long spellNanos;
+    private long excessNanos;
     private long sinceNanos;
 
     /** How long this thread has waited for a core so far, or just the time if the kernel does not say. Waiting for a disk is no starvation. */
@@ -30,7 +35,11 @@ final class Starvation {
 
     /** Of a piece that ran in the idle class. Each try may cost clients a pause, so a spell that recurs lasts longer. */
     synchronized void observe(long began, long ended, long cpuNanos) {
-        if (ended - began > Math.max(LEAST_NANOS, TIMES_ITS_CPU * cpuNanos) && !lasts(ended)) {
+        excessNanos = lasts(ended)
+                ? 0
+                : Math.max(0, excessNanos + ended - began - Math.max(LEAST_NANOS, TIMES_ITS_CPU * cpuNanos));
+        if (excessNanos > TOLERATED_NANOS) {
+            excessNanos = 0;
             boolean recurs = spellNanos > 0 && ended - sinceNanos < 2 * spellNanos;
             spellNanos = recurs ? Math.min(4 * spellNanos, LONGEST_SPELL_NANOS) : FIRST_SPELL_NANOS;
             sinceNanos = ended;

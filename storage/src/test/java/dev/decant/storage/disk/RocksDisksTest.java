@@ -386,19 +386,30 @@ class RocksDisksTest {
     }
 
     @Test
+    void aShortHoldThrowsNoCompactionAway() throws InterruptedException {
+        RocksDisk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 20_000)))));
+        long before = rowBytes(disk);
+        CompletableFuture<Void> reclaiming = beginToReclaimSlowly(disk);
+        machine.isHeld = true;
+        machine.disks.upkeep().paceCompaction();
+        machine.isHeld = false;
+        machine.cores = Double.POSITIVE_INFINITY;
+        machine.disks.upkeep().paceCompaction();
+        reclaiming.join();
+        assertThat(rowBytes(disk)).isLessThan(before * 6 / 10);
+    }
+
+    @Test
     void aHoldThatCutsReclaimingShortIsNoFailure() throws InterruptedException {
         RocksDisk disk = machine.open();
         await(disk.ingest(List.of(disk.stage(Rows.entries("a", 20_000)))));
         long before = rowBytes(disk);
-        purge(disk, "a005000", "a015000");
-        machine.cores = 0;
-        machine.disks.upkeep().paceCompaction();
-        CompletableFuture<Void> reclaiming = CompletableFuture.runAsync(machine.disks.upkeep()::reclaim);
-        while (machine.disks.compactedBytes() < 500_000 && !reclaiming.isDone()) {
-            Thread.sleep(5);
-        }
+        CompletableFuture<Void> reclaiming = beginToReclaimSlowly(disk);
         machine.isHeld = true;
-        machine.disks.upkeep().paceCompaction();
+        for (int look = 0; look <= Upkeep.LOOKS_OF_A_SHORT_HOLD; look++) {
+            machine.disks.upkeep().paceCompaction();
+        }
         reclaiming.join();
 
         machine.isHeld = false;
@@ -477,5 +488,16 @@ class RocksDisksTest {
                 .hasMessageContaining(why)
                 .isInstanceOfSatisfying(
                         DiskFailure.class, it -> assertThat(it.kind()).isEqualTo(DiskFailure.Kind.FOREIGN));
+    }
+
+    private CompletableFuture<Void> beginToReclaimSlowly(RocksDisk disk) throws InterruptedException {
+        purge(disk, "a005000", "a015000");
+        machine.cores = 0;
+        machine.disks.upkeep().paceCompaction();
+        CompletableFuture<Void> reclaiming = CompletableFuture.runAsync(machine.disks.upkeep()::reclaim);
+        while (machine.disks.compactedBytes() < 500_000 && !reclaiming.isDone()) {
+            Thread.sleep(5);
+        }
+        return reclaiming;
     }
 }
