@@ -76,7 +76,7 @@ public class WorkBudget {
     public void pay(WorkPriority priority, long cpuNanos) {
         queue.admit(priority, cpuNanos);
         spentNanos.addAndGet(cpuNanos);
-        if (priority.onceBegun() == WorkPriority.VERIFY) {
+        if (priority.isOfMove()) {
             fillsUntil = System.nanoTime() + FILLS_LINGER.toNanos();
         }
     }

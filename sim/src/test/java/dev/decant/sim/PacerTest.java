@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.pacing.Chunk;
+import dev.decant.mover.pacing.EvenStarts;
 import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
@@ -99,6 +100,27 @@ class PacerTest {
 
         assertThat(secondsFor(chunks(handovers, 1, false, MB, MB))).isLessThan(0.2);
         assertThat(secondsFor(overdue)).isBetween(7.5, 8.5);
+    }
+
+    @Test
+    void aFewStartAtOnceAndTheRestEvenly() {
+        List<Long> millis = new ArrayList<>();
+        long began = ports.loop().nanos();
+        var queue = new Object() {
+            final EvenStarts starts = new EvenStarts(ports.loop(), () -> Duration.ofMillis(100), this::refill);
+
+            void refill() {
+                while (millis.size() < 58 && starts.tryStart()) {
+                    millis.add((ports.loop().nanos() - began) / 1_000_000);
+                }
+            }
+        };
+        queue.refill();
+        assertThat(millis).hasSize(8);
+
+        world.runFor(Duration.ofSeconds(6));
+        assertThat(millis.get(32)).isBetween(2_450L, 2_550L);
+        assertThat(millis.get(57)).isBetween(4_950L, 5_050L);
     }
 
     private Pacer pacer(long least, long most) {

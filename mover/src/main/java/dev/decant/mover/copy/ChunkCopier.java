@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 /** Does one pass, a chunk at a time. */
 public interface ChunkCopier {
     /** About the most that the next chunk will cover. */
-    long reach(boolean first);
+    long reach(boolean small);
 
     /** Whether it fills the target, and does not only compare. */
     boolean copies();

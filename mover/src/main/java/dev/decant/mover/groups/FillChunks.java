@@ -45,8 +45,8 @@ public final class FillChunks {
     public ChunkCopier of(RangePass pass) {
         return new ChunkCopier() {
             @Override
-            public long reach(boolean first) {
-                return first
+            public long reach(boolean small) {
+                return small
                         ? settings.limits().firstChunkBytes()
                         : settings.limits().chunkBytes();
             }

@@ -12,12 +12,16 @@ public enum WorkPriority implements Coded {
     REPAIR(4),
     /** Compacting, and giving back the space of purged storages. */
     COMPACTION(3),
+    /** A small piece of either of the next two. A small table has many in a row, and each would else wait for large ones. */
+    SMALL(8),
     /** Comparing a target that is full. The longer that waits, the more of clients' writes must be carried one by one. */
     VERIFY(7),
     /** Filling a move's target. */
     MOVE(5),
     /** Each replica's slow check of all its rows. */
     ROUTINE(6);
+
+    public static final long SMALL_BYTES = 1 << 20;
 
     private final int code;
 
@@ -33,5 +37,14 @@ public enum WorkPriority implements Coded {
     /** For the later stages of a fill, which new fills must not hold up. */
     public WorkPriority onceBegun() {
         return this == MOVE ? VERIFY : this;
+    }
+
+    /** For a piece of about this size. Each node decides that for itself. */
+    public WorkPriority forBytes(long bytes) {
+        return isOfMove() && bytes <= SMALL_BYTES ? SMALL : this;
+    }
+
+    public boolean isOfMove() {
+        return this == SMALL || this == VERIFY || this == MOVE;
     }
 }

@@ -160,7 +160,7 @@ public final class PacedWorkers implements Workers {
 
         private void admit(Runnable piece) {
             boolean canWait = priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER;
-            if (priority.onceBegun() == WorkPriority.VERIFY && !budget.isFilling()) {
+            if (priority.isOfMove() && !budget.isFilling()) {
                 // The first moves bring much new code, and compiling it takes a quarter of a small node's CPU.
                 FullCompiler.giveWay();
             }

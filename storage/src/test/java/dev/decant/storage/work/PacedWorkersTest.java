@@ -43,7 +43,10 @@ class PacedWorkersTest {
         assertThat(held).noneMatch(CompletableFuture::isDone);
 
         workers.follow(new BackgroundPolicy(0, 0, 2, 0));
-        assertThat(held).map(CompletableFuture::join).hasSize(6).doesNotHaveDuplicates();
+        assertThat(held)
+                .map(CompletableFuture::join)
+                .hasSize(WorkPriority.values().length - 1)
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -69,6 +72,21 @@ class PacedWorkersTest {
                     .join();
         }
         assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(800));
+    }
+
+    /** The large one leaves a debt of days. */
+    @Test
+    void aSmallPieceDoesNotWaitUntilALargeOneIsPaidFor() {
+        workers.follow(new BackgroundPolicy(1, 10, 0, 0));
+        budget.sample();
+        workers.paced(
+                        WorkPriority.MOVE.forBytes(8 << 20),
+                        () -> CPU.get()[0] += Duration.ofDays(1).toNanos())
+                .join();
+
+        assertThat(workers.paced(WorkPriority.MOVE.forBytes(1000), () -> "small")
+                        .join())
+                .isEqualTo("small");
     }
 
     @Test

@@ -16,6 +16,7 @@ import dev.decant.store.port.FileImages;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -52,6 +53,9 @@ public interface LocalReplica {
     /** About how many bytes the shard's rows have, before compression, at a cost that does not grow with them. */
     /** Before compression, in their order. */
     CompletableFuture<List<Long>> sizesOf(List<Shard> shards);
+
+    /** What {@link #sizesOf} last gave, however long ago. */
+    OptionalLong lastSizeOf(Shard shard);
 
     /** What it takes of the disk. */
     long usedBytes();

@@ -21,6 +21,7 @@ import dev.decant.store.replica.PendingRows.Place;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -194,6 +195,11 @@ final class Run implements LocalReplica {
     @Override
     public CompletableFuture<List<Long>> sizesOf(List<Shard> shards) {
         return sizes.of(shards);
+    }
+
+    @Override
+    public OptionalLong lastSizeOf(Shard shard) {
+        return sizes.lastOf(shard);
     }
 
     @Override

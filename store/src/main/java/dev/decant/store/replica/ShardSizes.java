@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Measures shards. That reads a sample of each, and most tables are at rest, so a size is kept until its shard changes. */
@@ -25,6 +26,12 @@ final class ShardSizes {
 
     ShardSizes(Core core) {
         this.core = core;
+    }
+
+    /** As it was last measured, however long ago. */
+    OptionalLong lastOf(Shard shard) {
+        Measured last = known.get(shard);
+        return last == null ? OptionalLong.empty() : OptionalLong.of(last.bytes);
     }
 
     /** One short piece of work after another, so that streams find the workers free. */

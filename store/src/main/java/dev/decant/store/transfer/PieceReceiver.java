@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -97,14 +98,16 @@ final class PieceReceiver {
         if (requireUnsealed(load.shard()).state() == ShardState.FILLED) {
             return CompletableFuture.completedFuture(Outcome.DONE);
         }
-        requireRoom(FileImages.bytesOf(shipment.parts())
-                + load.logged().stream().mapToLong(Pages::weightOf).sum());
+        long bytes = FileImages.bytesOf(shipment.parts())
+                + load.logged().stream().mapToLong(Pages::weightOf).sum();
+        requireRoom(bytes);
+        Optional<WorkPriority> pace = load.pace().map(it -> it.forBytes(bytes));
         load.logged().forEach(row -> Pages.requireIntact(load.shard(), row));
         origins.put(load.shard(), originOf(run.shard(load.shard())).map(load.origin()::raise));
         CompletableFuture<Void> stored = CompletableFuture.allOf(
-                Async.forEach(shipment.parcels(), 1, parcel -> run.load(load.shard(), parcel, load.pace()))
+                Async.forEach(shipment.parcels(), 1, parcel -> run.load(load.shard(), parcel, pace))
                         // Only then, since a file of loose rows may span a parcel.
-                        .thenCompose(ingested -> storeLoose(load, shipment.pages())),
+                        .thenCompose(ingested -> storeLoose(load.shard(), shipment.pages(), pace)),
                 write(load.shard(), load.logged()));
         verified.put(
                 load.shard(),
@@ -112,7 +115,7 @@ final class PieceReceiver {
         return stored.thenApply(done -> Outcome.DONE);
     }
 
-    private CompletableFuture<Void> storeLoose(Load load, List<byte[]> pages) {
+    private CompletableFuture<Void> storeLoose(Shard shard, List<byte[]> pages, Optional<WorkPriority> pace) {
         return FileImages.bytesOf(pages) == 0
                 ? Async.done()
                 : bench.work(
@@ -120,7 +123,7 @@ final class PieceReceiver {
                                 () -> pages.stream()
                                         .flatMap(it -> TransferCalls.Packed.unpack(it).stream())
                                         .toList())
-                        .thenCompose(rows -> run.load(List.of(new Piece(load.shard(), rows)), load.pace()));
+                        .thenCompose(rows -> run.load(List.of(new Piece(shard, rows)), pace));
     }
 
     CompletableFuture<Outcome> verify(Verify verify, BooleanSupplier wanted) {
@@ -133,7 +136,7 @@ final class PieceReceiver {
         Verified soFar = verified.computeIfAbsent(shard, first -> new Verified());
         return soFar.loadsEnded()
                 .thenCompose(loaded -> bench.read(
-                        verify.pace(), snapshot -> Pages.differing(snapshot, shard, verify.span(), verify.leaves())))
+                        paceOf(verify), snapshot -> Pages.differing(snapshot, shard, verify.span(), verify.leaves())))
                 .thenCompose(differing -> {
                     if (!Safeguard.VERIFY_FILL.holds()) {
                         return count(verify, soFar);
@@ -145,6 +148,10 @@ final class PieceReceiver {
                             : mend(verify, differing, wanted).thenCompose(mended -> count(verify, soFar));
                 })
                 .thenApply(done -> Outcome.DONE);
+    }
+
+    private static Optional<WorkPriority> paceOf(Verify verify) {
+        return verify.pace().map(it -> it.forBytes(verify.bytes()));
     }
 
     private CompletableFuture<Void> count(Verify verify, Verified soFar) {
@@ -173,7 +180,7 @@ final class PieceReceiver {
     private CompletableFuture<Key> mendStart(Verify verify, KeySpan rest, List<HashRange> ranges) {
         Shard shard = verify.shard();
         Map<Key, Row> own = new LinkedHashMap<>();
-        return bench.read(verify.pace(), snapshot -> {
+        return bench.read(paceOf(verify), snapshot -> {
                     Key end = Pages.scan(
                             snapshot, shard, rest, ranges, bench.limits().pageBytes(), row -> {
                                 if (row.isIntact()) {

@@ -1,6 +1,7 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
@@ -72,23 +73,24 @@ final class PieceSender {
 
     private CompletableFuture<Extent> sendPiece(Send send, KeySpan rest, BooleanSupplier wanted) {
         Errands.requireWanted(wanted);
+        Optional<WorkPriority> pace = send.pace().map(it -> it.forBytes(likelyBytes(send, rest)));
         if (send.baseline().isEmpty()) {
             long run = bench.run().voice().run();
-            return bench.read(send.pace(), snapshot -> digests(snapshot, send, rest, run))
+            return bench.read(pace, snapshot -> digests(snapshot, send, rest, run))
                     .thenCompose(piece -> deliveries
                             .deliver(
                                     send.to(),
                                     holder -> bench.errands().run(holder, TransferCalls.VERIFY, piece.request, wanted))
                             .thenApply(delivered -> piece.extent));
         }
-        return deliveries.withRoom(send.pace(), () -> {
+        return deliveries.withRoom(pace, () -> {
             Errands.requireWanted(wanted);
             long id = bench.ports().loop().random().nextLong();
             return bench.quorums()
                     .groups()
                     .group(send.to().shard().group())
                     .thenCompose(group -> takenKeys(send.to(), rest)
-                            .thenCompose(taken -> bench.read(send.pace(), snapshot -> {
+                            .thenCompose(taken -> bench.read(pace, snapshot -> {
                                 try (Packer packer = packerFor(send.to().shard(), group.cold(), taken)) {
                                     return pack(snapshot, send, rest, packer, id);
                                 }
@@ -99,6 +101,12 @@ final class PieceSender {
                                     new Courier(bench, deliveries, piece.request, piece.parts, wanted)::bringTo)
                             .thenApply(delivered -> piece.extent));
         });
+    }
+
+    private long likelyBytes(Send send, KeySpan rest) {
+        double part = rest.hashes().fraction() / send.from().range().fraction();
+        return Math.min(
+                send.bytes(), (long) (part * bench.run().lastSizeOf(send.from()).orElse(Long.MAX_VALUE)));
     }
 
     /** By the first receiver that answers, as all have much the same. */
@@ -185,7 +193,14 @@ final class PieceSender {
         Source source = new Source(bench.run().self(), run, send.from(), shard.table(), send.sieve());
         return new Digests(
                 new Verify(
-                        send.to().shard(), source, leaves, lineage, send.pace(), extent.span.from(), extent.span.to()),
+                        send.to().shard(),
+                        source,
+                        leaves,
+                        lineage,
+                        send.pace(),
+                        extent.span.from(),
+                        extent.span.to(),
+                        extent.size.bytes()),
                 extent);
     }
 

@@ -215,7 +215,8 @@ public final class TransferCalls {
             @Tag(5) Lineage lineage,
             @Tag(6) Optional<WorkPriority> pace,
             @Tag(20) Key from,
-            @Tag(21) Key to) {
+            @Tag(21) Key to,
+            @Tag(22) long bytes) {
         KeySpan span() {
             return new KeySpan(from, to);
         }
