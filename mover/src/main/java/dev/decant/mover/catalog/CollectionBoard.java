@@ -73,7 +73,7 @@ public record CollectionBoard(MetadataStore metadata, String target) {
                                             .map(it -> ": " + RecordCodec.read(it.value(), RecordCodec.In::text))
                                             .orElse(""))
                             .collect(Collectors.joining("; "));
-            return Optional.of(waits).filter(it -> !it.isEmpty());
+            return Optional.of(waits.isEmpty() ? "every site to erase, also any that is being added" : waits);
         }
 
         private Optional<MetadataRow> row(String key) {

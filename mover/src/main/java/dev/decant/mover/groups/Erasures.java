@@ -207,14 +207,27 @@ public final class Erasures {
 
     /** No site erases before all have checked, since another site's feed may read this one's logs. */
     private CompletableFuture<Void> erase(Job job, List<Storage> remaining) {
+        // A site that is being added copies logs long before it is counted.
+        return copies.replicas()
+                .store()
+                .sites()
+                .thenCompose(sites -> erase(
+                        job,
+                        remaining,
+                        Stream.concat(settings.sites().stream(), sites.stream())
+                                .distinct()
+                                .toList()));
+    }
+
+    private CompletableFuture<Void> erase(Job job, List<Storage> remaining, List<String> sites) {
         CollectionBoard board = boardOf(job);
         SiteErasure work = new SiteErasure(copies, feeds, job, routine::isStarted);
         return board.read().thenCompose(read -> {
             if (read.has(Stage.ERASED) || read.has(Stage.KEPT)) {
                 return board.settle().thenCompose(settled -> close(job));
             }
-            List<String> unchecked = read.shortOf(Stage.CHECKED, settings.sites());
-            List<String> awaited = unchecked.isEmpty() ? read.shortOf(Stage.WIPED, settings.sites()) : unchecked;
+            List<String> unchecked = read.shortOf(Stage.CHECKED, sites);
+            List<String> awaited = unchecked.isEmpty() ? read.shortOf(Stage.WIPED, sites) : unchecked;
             if (!awaited.isEmpty() && !awaited.contains(settings.site())) {
                 return Async.done();
             }

@@ -133,9 +133,12 @@ final class SiteErasure {
     private CompletableFuture<Void> wipeBallots(Group group) {
         Shard shard = Shard.ofBallots(group.id());
         return replicas.marks().ofFilled(replicas.site(), shard).thenCompose(quorum -> {
-            Erasure erasure = erasureOf(
+            LogVector had = quorum.stream().map(it -> it.body().vector()).reduce(LogVector.EMPTY, LogVector::raise);
+            Erasure erasure = new Erasure(
+                    job.target(),
                     List.of(shard),
-                    quorum.stream().map(it -> it.body().vector()).reduce(LogVector.EMPTY, LogVector::raise));
+                    had.logs().stream().mapToLong(had::at).sum(),
+                    had);
             return store.quorums()
                     .askAll(group.id(), replicas.site(), BallotCalls.LOOK, new BallotCalls.Look(List.of()))
                     .thenApply(looked -> looked.stream()
@@ -203,7 +206,22 @@ final class SiteErasure {
         return store.directory()
                 .groupIds()
                 .thenCompose(ids -> Async.forEach(
-                        ids, GROUPS_AT_ONCE, id -> replicas.group(id).thenCompose(work)));
+                        ids,
+                        GROUPS_AT_ONCE,
+                        id -> replicas.group(id)
+                                .thenCompose(group -> work.apply(group)
+                                        .exceptionallyCompose(failure -> unlessDeserted(group, failure)))));
+    }
+
+    /** The groups of a ring that has been given up stay in the catalog. */
+    private CompletableFuture<Void> unlessDeserted(Group group, Throwable failure) {
+        return store.directory()
+                .hostOf(group, replicas.site())
+                .thenCompose(host -> reread(group)
+                        .thenCompose(now -> remaining(now.holders().stream()
+                                .filter(it -> it.site().equals(host))
+                                .toList())))
+                .thenCompose(left -> left.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failure));
     }
 
     /** The replicas are asked, since their logs keep the keys of copies whose orders were pruned long ago. */

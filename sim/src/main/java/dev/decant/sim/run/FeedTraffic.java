@@ -1,6 +1,7 @@
 package dev.decant.sim.run;
 
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.World;
 import dev.decant.sim.check.ErasureChecker;
 import dev.decant.sim.check.FeedConsumer;
@@ -46,7 +47,8 @@ final class FeedTraffic {
         ending.eventually("erased", () -> {
             String complaint = erasures.unfinished(primaries);
             if (!complaint.isEmpty()) {
-                consumers.stream().filter(FeedConsumer::hasFeed).forEach(FeedConsumer::drain);
+                // A feed that has expired acknowledges nothing any more, and its consumer is told to delete it.
+                consumers.forEach(it -> Async.bestEffort(it.hasFeed() ? it.drain() : it.delete()));
             }
             return complaint;
         });

@@ -6,6 +6,7 @@ package dev.decant.store.format;
  * @param table whose copy it is. Empty while only streams have told of it. The storage's id tells the order that made it
  * @param trimmed the last positions of this shard's entries that the log has dropped
  * @param erasedUpTo 0, or for a purged shard, the timestamp up to which the log takes none of its entries
+ * @param wipedUpTo the same, once the files have been rewritten. For ballots, any number that grows with each erasure
  */
 public record ShardRecord(
         @Tag(1) Shard shard,
@@ -13,13 +14,20 @@ public record ShardRecord(
         @Tag(3) String table,
         @Tag(4) Lineage lineage,
         @Tag(5) LogVector trimmed,
-        @Tag(64) long erasedUpTo) {
+        @Tag(64) long erasedUpTo,
+        @Tag(65) long wipedUpTo) {
     public ShardRecord(Shard shard, ShardState state, String table, Lineage lineage, LogVector trimmed) {
-        this(shard, state, table, lineage, trimmed, 0);
+        this(shard, state, table, lineage, trimmed, 0, 0);
     }
 
     public static ShardRecord unknown(Shard shard) {
         return new ShardRecord(shard, ShardState.UNFILLED, "", Lineage.NONE, LogVector.EMPTY);
+    }
+
+    /** It only raises the two. */
+    public ShardRecord withErasure(long erased, long wiped) {
+        return new ShardRecord(
+                shard, state, table, lineage, trimmed, Math.max(erased, erasedUpTo), Math.max(wiped, wipedUpTo));
     }
 
     /** All that the shard has on a replica with this vector. It means nothing once the shard is sealed. */

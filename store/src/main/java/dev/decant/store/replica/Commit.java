@@ -170,7 +170,8 @@ final class Commit {
 
     private void change(ShardRecord old, ShardState next, String table, Lineage lineage) {
         know(old.shard());
-        ShardRecord changed = new ShardRecord(old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo());
+        ShardRecord changed =
+                new ShardRecord(old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo(), old.wipedUpTo());
         if (!changed.equals(old)) {
             records.put(old.shard(), changed);
         }
@@ -218,16 +219,12 @@ final class Commit {
         if (old.state() != ShardState.PURGED) {
             throw new Unavailable("it has yet to purge storage " + shard.storage());
         }
-        records.put(
-                shard,
-                new ShardRecord(
-                        shard,
-                        old.state(),
-                        old.table(),
-                        old.lineage(),
-                        old.trimmed(),
-                        Math.max(floor, old.erasedUpTo())));
+        records.put(shard, old.withErasure(floor, 0));
         state.backstop().filter(it -> it.shard().equals(shard)).ifPresent(this::moveBackstop);
+    }
+
+    void endErasure(Shard shard, long floor) {
+        records.put(shard, shard(shard).withErasure(0, floor));
     }
 
     /** Puts a chunk with fewer entries in the place of one. */
@@ -245,7 +242,14 @@ final class Commit {
         LogVector trimmed = old.trimmed().raise(LogVector.of(log, last));
         records.put(
                 old.shard(),
-                new ShardRecord(old.shard(), old.state(), old.table(), old.lineage(), trimmed, old.erasedUpTo()));
+                new ShardRecord(
+                        old.shard(),
+                        old.state(),
+                        old.table(),
+                        old.lineage(),
+                        trimmed,
+                        old.erasedUpTo(),
+                        old.wipedUpTo()));
     }
 
     /** About a chunk's bytes with its keys. A log's sum of these is stored, so this must never change. */

@@ -3,6 +3,7 @@ package dev.decant.store.replica;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
@@ -47,16 +48,20 @@ public final class Traces {
 
     /** Done once no file has a row of these shards, or an entry of theirs whose root is at most the floor. */
     public CompletableFuture<Void> erase(List<Shard> shards, long floor) {
+        // The records of ballots name no key once they are done, but the files still have their earlier values.
+        if (Group.isOfBallots(core.state().group())) {
+            return eraseDeleted(shards, floor);
+        }
         return Async.map(shards, shard -> core.queue().submit(commit -> commit.beginErasure(shard, floor)))
                 .thenCompose(begun -> Async.forEach(
                         shards,
                         1,
                         shard -> walk(LogVector.EMPTY, from -> trimmer.inTurn(() -> thin(shard, from, floor)))))
-                .thenCompose(thinned -> eraseDeleted(shards));
+                .thenCompose(thinned -> eraseDeleted(shards, floor));
     }
 
     /** Done once no file has what was deleted or replaced in these shards, or in the log. */
-    public CompletableFuture<Void> eraseDeleted(List<Shard> shards) {
+    private CompletableFuture<Void> eraseDeleted(List<Shard> shards, long floor) {
         Stream<Disk.Range> rows = shards.stream()
                 .map(it -> new Shard(it.group(), it.storage(), HashRange.ALL))
                 .distinct()
@@ -67,7 +72,10 @@ public final class Traces {
                         spans.get(spans.size() - 1).to()));
         Stream<Disk.Range> others =
                 Stream.of(Disk.Column.LOG, Disk.Column.STATE).map(it -> new Disk.Range(it, Layout.FIRST, Layout.END));
-        return core.disk().erase(Stream.concat(rows, others).toList());
+        return core.disk()
+                .erase(Stream.concat(rows, others).toList())
+                .thenCompose(erased ->
+                        core.queue().submit(commit -> shards.forEach(it -> commit.endErasure(it, floor))));
     }
 
     private CompletableFuture<Optional<LogVector>> thin(Shard shard, LogVector from, long floor) {

@@ -38,6 +38,16 @@ final class Eraser {
 
     void serve(ErrandDesk desk) {
         run.handlers().on(ErasureCalls.COPIES, (site, ask) -> CompletableFuture.completedFuture(copiesOf(ask.table())));
+        run.handlers()
+                .on(
+                        ErasureCalls.WIPED,
+                        (site, nothing) -> CompletableFuture.completedFuture(
+                                new ErasureCalls.AllWiped(run.shards(it -> it.wipedUpTo() != 0).stream()
+                                        .map(it -> new ErasureCalls.Wiped(it.shard(), it.wipedUpTo()))
+                                        .toList())));
+        if (!Group.hasLines(run.self().id().group())) {
+            new MissedErasures(bench).start();
+        }
         desk.on(ErasureCalls.COUNT_MARKERS, this::countMarkers);
         desk.on(
                 ErasureCalls.FIND_UNREAD,
@@ -94,14 +104,11 @@ final class Eraser {
         return work.thenApply(erased -> ONE_ROW);
     }
 
-    /** The records of ballots name no key once they are done, but the files still have their earlier values. */
     private CompletableFuture<Void> erase(Erasure ask) {
         if (!salvage.hasLeftNothing()) {
             throw new Unavailable("it may have a folder in aside/");
         }
         return run.cover(ask.vector(), bench.limits().callTimeout())
-                .thenCompose(covered -> Group.isOfBallots(run.self().id().group())
-                        ? run.traces().eraseDeleted(ask.shards())
-                        : run.traces().erase(ask.shards(), ask.floor()));
+                .thenCompose(covered -> run.traces().erase(ask.shards(), ask.floor()));
     }
 }

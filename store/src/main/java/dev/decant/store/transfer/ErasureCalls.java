@@ -9,7 +9,7 @@ import dev.decant.store.port.Network.Lane;
 import dev.decant.store.transfer.TransferCalls.Outcome;
 import java.util.List;
 
-/** The calls that follow a collecting move, once its old copies are purged. All but the first are {@link Errands}. */
+/** The calls that follow a collecting move, once its old copies are purged. Those that give an outcome are {@link Errands}. */
 public final class ErasureCalls {
     /** The shards of tables of that name, purged or not, and those whose table the replica does not know. */
     public static final Call<AskCopies, TransferCalls.Inventory> COPIES =
@@ -24,11 +24,19 @@ public final class ErasureCalls {
     /** It gives a row unless this run of the replica had done that erasure before. */
     public static final Call<Erasure, Outcome> ERASE = errand(113, "erase");
 
+    public static final Call<Call.Nothing, AllWiped> WIPED =
+            new Call<>(114, "wiped", Callee.VOTER, Lane.STREAM, Call.Nothing.class, AllWiped.class);
+
     private ErasureCalls() {}
 
     private static Call<Erasure, Outcome> errand(int code, String name) {
         return TransferCalls.errand(code, name, Lane.STREAM, Erasure.class);
     }
+
+    /** See {@link dev.decant.store.format.ShardRecord#wipedUpTo}. */
+    public record Wiped(@Tag(1) Shard shard, @Tag(2) long upTo) {}
+
+    public record AllWiped(@Tag(1) List<Wiped> shards) {}
 
     public record AskCopies(@Tag(1) String table) {}
 

@@ -63,6 +63,10 @@ public final class Erasure {
         load.repair();
 
         List<ClusterProcess> nodes = run.faultCluster().nodes(run.lastSite(), "hot");
+        ClusterProcess other = nodes.get(1);
+        run.cluster().pause(other.name());
+        Path othersDisk = new DataFolderFaults(other).snapshot();
+        run.cluster().resume(other.name());
         ClusterProcess late = nodes.get(0);
         run.faultCluster().kill(late);
         Path oldDisk = new DataFolderFaults(late).snapshot();
@@ -101,6 +105,14 @@ public final class Erasure {
         run.expect(status == 410, "a reservation from before the collection got " + status);
         expectOnlyKept("after the late node's return");
 
+        run.rest();
+        run.faultCluster().kill(other);
+        new DataFolderFaults(other).putBack(othersDisk);
+        run.expect(!filesWith(SECRET, other).isEmpty(), "the old disk lacks the keys");
+        run.faultCluster().revive(List.of(other));
+        run.await(
+                "an old disk to be erased again", () -> filesWith(SECRET, other).isEmpty());
+
         // What a node salvages from a damaged folder is compared in full.
         run.faultCluster().kill(late);
         DataFolderFaults disk = new DataFolderFaults(late);
@@ -112,6 +124,7 @@ public final class Erasure {
                 "the damaged folders to be deleted",
                 () -> DataFolderFaults.list(disk.path().resolve("aside")).isEmpty());
         expectOnlyKept("after a damaged disk from before the deletions was put back");
+        run.resume();
     }
 
     private void promoteAndPurge(ScenarioTable table, Move held) {
