@@ -57,6 +57,13 @@ public record CollectionBoard(MetadataStore metadata, String target) {
                     .toList();
         }
 
+        /** Whether the old copies are gone, as a mover has come to the erasure. */
+        public boolean isErasing() {
+            return has(Stage.CHECKED)
+                    || has(Stage.KEPT)
+                    || rows.stream().anyMatch(it -> it.key().startsWith(WAITS));
+        }
+
         /** What the erasure waits for, in words for an operator. */
         public Optional<String> obstacle(List<String> sites) {
             if (has(Stage.ERASED)) {

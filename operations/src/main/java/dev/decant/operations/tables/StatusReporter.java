@@ -91,7 +91,9 @@ final class StatusReporter {
         return new CollectionBoard(ports.metadata(), move.to().id())
                 .read()
                 .thenApply(board -> move.with(
-                        move.step() == Step.PURGED ? board.obstacle(settings.sites()) : move.waitingFor(),
+                        move.step() == Step.PURGED || board.isErasing()
+                                ? board.obstacle(settings.sites())
+                                : move.waitingFor(),
                         board.has(CollectionBoard.Stage.ERASED)));
     }
 

@@ -38,6 +38,7 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
             "call.DeadlineCalls",
             "catalog.Lines",
             "replica.PeerCalls",
+            "transfer.ErasureCalls",
             "transfer.TransferCalls");
 
     private static final Map<Integer, Call<?, ?>> KINDS = kinds();
