@@ -89,14 +89,21 @@ async function remove(node, seconds) {
     if (clock() > end) return void say(`${node.name} stays: ${answer.text}`);
   }
 }
-/** With no new faults in its site, only a neighbour that has rebooted and waits for the node may keep it from being removed. An operator's word must then do it. */
+/** Whether it has copied a replica that has yet to join. */
+function isTakingASeat(node) {
+  const last = new Map([...fs.readFileSync(`${dir}/logs/${node.name}.log`, 'utf8').matchAll(/replica-(cloned|joined).*?group (\w+)/g)].map(([, event, group]) => [group, event]));
+  return [...last.values()].includes('cloned');
+}
+const waitsFor = async (node, dead) => (await fetch(`${node.url}/readyz`).then(it => it.text(), () => '')).includes(dead.name);
+/** With no new faults in its site, only a join after a reboot or for a new seat may keep the node from being removed. An operator's word must then do it. */
 async function removeAtLast(node) {
   const others = () => running('storage').filter(p => p.site === node.site && p.name !== node.name);
   spared.add(node.site);
   try {
     await eventually('nodes run again', 120, async () => (await Promise.all(others().map(readyz))).every(Boolean));
     if (await remove(node, 40)) return true;
-    if (!check('only a rebooted neighbour holds up a removal', others().some(p => rebooting.has(p.name)), node.name)) return false;
+    const waiting = await Promise.all(others().filter(p => rebooting.has(p.name) || isTakingASeat(p)).map(p => waitsFor(p, node)));
+    if (!check('only a join that needs the node holds up its removal', waiting.includes(true), node.name)) return false;
     const spares = others().filter(p => p.ring === cluster().catalogRing).flatMap(p => ['--spare', `${new URL(p.url).hostname}:7000`]);
     const {status, stdout, stderr} = await run('node', 'give-up', '--yes', '--config', `${dir}/conf/${of('mover', node.site)[0].name}/config.json`, ...spares);
     say('give-up:', stdout, stderr);
