@@ -22,7 +22,6 @@ import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
 import dev.decant.store.port.Network;
-import dev.decant.store.port.Network.Lane;
 import dev.decant.store.port.StoreLimits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
