@@ -66,7 +66,11 @@ final class Json {
     }
 
     private static JsonParser parser(String json) throws IOException {
-        return MAPPER.createParser(hasOddEscape(json) ? ESCAPE.matcher(json).replaceAll(Json::forJackson) : json);
+        return MAPPER.createParser(charsOf(json));
+    }
+
+    private static char[] charsOf(String json) {
+        return (hasOddEscape(json) ? ESCAPE.matcher(json).replaceAll(Json::forJackson) : json).toCharArray();
     }
 
     /** It looks only where one may begin, as the pattern takes milliseconds to search a whole page. */
@@ -92,8 +96,9 @@ final class Json {
     }
 
     static <T> T read(byte[] json, Class<T> type) {
-        try (JsonParser parser = parser(json)) {
-            return MAPPER.readValue(parser, type);
+        char[] text = charsOf(new String(json, UTF_8));
+        try (JsonParser parser = MAPPER.createParser(text)) {
+            return MAPPER.readerFor(type).withAttribute(Verbatim.class, text).readValue(parser);
         } catch (IOException e) {
             throw new UncheckedIOException("the answer is not a " + type.getSimpleName(), e);
         }
@@ -141,6 +146,48 @@ final class Json {
     static final class Verbatim extends JsonDeserializer<String> {
         @Override
         public String deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            if (!in.currentToken().isStructStart()
+                    || !(context.getAttribute(Verbatim.class) instanceof char[] source)) {
+                return spell(in);
+            }
+            int from = (int) in.currentLocation().getCharOffset() - 1;
+            int to = (int) in.skipChildren().currentLocation().getCharOffset();
+            String plain = withoutBlanks(source, from, to);
+            if (plain != null) {
+                return plain;
+            }
+            try (JsonParser again = MAPPER.createParser(source, from, to - from)) {
+                again.nextToken();
+                return spell(again);
+            }
+        }
+
+        /** A quick way to what {@link #spell} gives, for valid JSON. Null if that might spell a character otherwise. */
+        private static @Nullable String withoutBlanks(char[] source, int from, int to) {
+            char[] kept = new char[to - from];
+            int length = 0;
+            boolean isInString = false;
+            for (int at = from; at < to; at++) {
+                char next = source[at];
+                if (next == '\\') {
+                    kept[length++] = next;
+                    next = source[++at];
+                    if (next == 'u' || next == '/') {
+                        return null;
+                    }
+                } else if (next == '"') {
+                    isInString = !isInString;
+                } else if (Character.isSurrogate(next)) {
+                    return null;
+                }
+                if (isInString || next > ' ') {
+                    kept[length++] = next;
+                }
+            }
+            return new String(kept, 0, length);
+        }
+
+        private static String spell(JsonParser in) throws IOException {
             var text = new StringWriter();
             try (JsonGenerator out = MAPPER.createGenerator(text)) {
                 do {
