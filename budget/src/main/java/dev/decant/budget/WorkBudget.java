@@ -126,8 +126,9 @@ public class WorkBudget {
 
     /** Sets the pace anew. After {@link #start} that happens by itself. */
     public void sample() {
-        // They are read outside the lock, which a node's loop takes too.
-        sample(CpuTicks.now());
+        boolean isIdle = requestCount.sum() == 0 && spentNanos.get() == sampledNanos;
+        // They are read outside the lock, which a node's loop takes too. An idle node would learn nothing from them.
+        sample(isIdle ? ticks : CpuTicks.now());
     }
 
     private synchronized void sample(CpuTicks now) {

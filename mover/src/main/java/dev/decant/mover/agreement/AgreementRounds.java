@@ -30,6 +30,7 @@ public final class AgreementRounds {
     private final AgreementBoard board;
     private final Barriers barriers;
     private final GroupTidier tidier;
+    private final Convoy convoy;
 
     private final List<PeriodicTask> routines;
     private final Map<Flow, PeriodicTask> rounds = new LinkedHashMap<>();
@@ -49,6 +50,7 @@ public final class AgreementRounds {
         this.barriers = barriers;
         this.tidier = tidier;
         Limits limits = settings.limits();
+        this.convoy = new Convoy(ports.loop(), limits.repairRound().dividedBy(40));
 
         this.routines = List.of(
                 new PeriodicTask(ports, limits::heartbeat, this::share),
@@ -89,7 +91,8 @@ public final class AgreementRounds {
                         () -> hasEchoed[0]
                                 ? settings.limits().repairRound()
                                 : settings.limits().lately(),
-                        () -> round(flow).whenComplete((ofAll, failure) -> hasEchoed[0] = failure == null && ofAll));
+                        () -> roundInConvoy(flow, hasEchoed[0])
+                                .whenComplete((ofAll, failure) -> hasEchoed[0] = failure == null && ofAll));
                 rounds.put(flow, task);
                 task.start();
             }
@@ -97,18 +100,35 @@ public final class AgreementRounds {
         return Async.done();
     }
 
+    /** The first to set out takes along those that rest. One that only tries again does not, or all would run that often. */
+    private CompletableFuture<Boolean> roundInConvoy(Flow flow, boolean isRoutine) {
+        boolean leads = isRoutine && convoy.isAtRest();
+        return convoy.run(() -> {
+            if (leads) {
+                rounds.forEach((other, task) -> {
+                    if (!other.equals(flow)) {
+                        task.hurry();
+                    }
+                });
+            }
+            return round(flow);
+        });
+    }
+
     /** Says whether every site had posted a beacon. */
     private CompletableFuture<Boolean> round(Flow flow) {
         // A table's facts come by the catalog, and say which of its copies clients read.
         return board.beacons()
                 .thenCompose(beacons -> barriers.pass(Group.CATALOG, flow.from(), flow.to())
-                        .thenCompose(passed -> Async.forEach(
+                        .thenCompose(passed -> convoy.gather())
+                        .thenCompose(gathered -> Async.forEach(
                                 board.placements().stream()
                                         .filter(it -> it.name().equals(flow.placement()))
                                         .toList(),
                                 1,
                                 placement -> tidier.withAllGroups(placement).thenCompose(all -> cover(flow, all))))
-                        .thenCompose(tidied -> board.echo(flow, beacons))
+                        .thenCompose(tidied -> convoy.gather())
+                        .thenCompose(gathered -> board.echo(flow, beacons))
                         .thenApply(echoed -> beacons.size() >= settings.sites().size()))
                 .exceptionallyCompose(failure -> board.explain(
                                 flow, String.valueOf(Async.cause(failure).getMessage()))
@@ -117,6 +137,6 @@ public final class AgreementRounds {
 
     private CompletableFuture<Void> cover(Flow flow, Placement placement) {
         return Async.forEach(placement.groups(), GROUPS_AT_ONCE, group -> barriers.pass(group, flow.from(), flow.to()))
-                .thenCompose(covered -> tidier.tidy(placement));
+                .thenCompose(covered -> convoy.share(placement, () -> tidier.tidy(placement)));
     }
 }

@@ -3,6 +3,7 @@ package dev.decant.server.monitoring;
 import dev.decant.mover.nodes.NodeReports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Directory;
@@ -72,7 +73,8 @@ public final class NodeMonitor {
         this.store = store;
         this.loop = store.loop();
         this.asker = new NodeReports(store);
-        this.refreshing = new PeriodicTask(loop, store.events(), () -> hasLearnt ? REFRESH : REUSE, this::learn);
+        this.refreshing = new PeriodicTask(
+                loop, store.events(), () -> hasLearnt ? REFRESH : REUSE, () -> learn(store.metadata()::poll));
     }
 
     /** Learns the nodes' names while there is a node to ask. */
@@ -94,8 +96,10 @@ public final class NodeMonitor {
     public CompletableFuture<Look> lookAtGroups() {
         if (latest == null || (latest.isDone() && loop.nanos() - askedAt > REUSE.toNanos())) {
             askedAt = loop.nanos();
-            latest = lookAt(site -> store.charters().known().stream()
-                    .noneMatch(it -> it.isFenced(site, store.access().site())));
+            latest = lookAt(
+                    store.metadata()::read,
+                    site -> store.charters().known().stream()
+                            .noneMatch(it -> it.isFenced(site, store.access().site())));
         }
         return latest;
     }
@@ -109,11 +113,11 @@ public final class NodeMonitor {
     }
 
     public CompletableFuture<List<RingView>> lookHere() {
-        return lookAt(store.access().site()::equals).thenApply(Look::rings);
+        return lookAt(store.metadata()::poll, store.access().site()::equals).thenApply(Look::rings);
     }
 
-    private CompletableFuture<Look> lookAt(Predicate<String> sites) {
-        return asker.atMost(NodeReports.PATIENCE, learn()).thenCompose(learnt -> {
+    private CompletableFuture<Look> lookAt(MetadataReads.Source source, Predicate<String> sites) {
+        return asker.atMost(NodeReports.PATIENCE, learn(source)).thenCompose(learnt -> {
             boolean hasCatalog = learning.isDone();
             List<NodeRef> shown =
                     nodes.values().stream().filter(it -> sites.test(it.site())).toList();
@@ -128,14 +132,14 @@ public final class NodeMonitor {
     }
 
     /** The charter names the catalog's nodes, so they show even if the catalog has never answered. */
-    private CompletableFuture<Void> learn() {
+    private CompletableFuture<Void> learn(MetadataReads.Source source) {
         if (learning.isDone()) {
             Directory directory = store.directory();
             learning = Async.bestEffort(store.charters()
                     .get()
                     .thenAccept(charter -> charter.catalogs().forEach(this::note))
                     .thenCompose(noted -> directory.nodes(store.metadata()::poll))
-                    .thenCompose(all -> store.nodes().standings().thenAccept(read -> {
+                    .thenCompose(all -> store.nodes().standings(source).thenAccept(read -> {
                         standings = read;
                         all.forEach(it -> nodes.put(it.name(), it));
                     }))

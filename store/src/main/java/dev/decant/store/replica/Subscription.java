@@ -219,6 +219,10 @@ final class Subscription {
             Duration grace = core.limits().fetchAfter().plus(core.isFar(site) ? leastGather() : Duration.ZERO);
             Follower.Applying batch = follower.apply(answer, answer.body().batch(), adopted, grace);
             adopted = batch.adopted();
+            if (applying > 1 && Group.hasLines(core.state().group())) {
+                // The catalog's batches may wait long for a sync, and must not use up the stream's credit.
+                core.queue().hurry();
+            }
             compared = answer.body().batch().trimmed().isEmpty() ? compared : adopted;
             // A sender that hears none of its neighbours may lack what they acknowledge, however well it streams.
             if (!core.isFar(site)

@@ -7,8 +7,10 @@ import dev.decant.store.format.Group;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.Disks;
 import dev.decant.store.replica.PendingRows.Place;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -207,11 +209,20 @@ final class WriteQueue {
         isPumping = false;
         if (!isPassengerTimed && !lane(Kind.PASSENGER).ready.isEmpty() && disk.isOpen()) {
             isPassengerTimed = true;
-            context.ports().loop().after(context.limits().nearBatchEvery(), () -> {
+            context.ports().loop().after(passengersWait(), () -> {
                 isPassengerTimed = false;
                 hurry();
             });
         }
+    }
+
+    /** Even an idle catalog syncs several times a second. */
+    private Duration passengersWait() {
+        Duration usual = context.limits().nearBatchEvery();
+        return Group.hasLines(state.group())
+                ? Collections.max(
+                        List.of(usual, context.limits().streamSilence().dividedBy(4)))
+                : usual;
     }
 
     private boolean isSyncDue() {
