@@ -16,23 +16,27 @@ final class DiskThreads implements AutoCloseable {
     }
 
     private static final int MOST_QUEUED = 16_384;
+    private static final int FEW_KEYS = 32;
 
     private final Executor loop;
     private final ExecutorService readers;
+    private final ExecutorService bulkReaders;
     private final ExecutorService chores = Pools.of("disk-chore", 8, MOST_QUEUED);
 
     DiskThreads(Executor loop, int cores) {
         this.loop = loop;
         // An SSD needs many reads at once, and a thread that waits for one takes no core.
         this.readers = Pools.of("disk-read", Math.min(64, 4 * cores), MOST_QUEUED);
+        this.bulkReaders = Pools.of("disk-bulk-read", Math.min(32, 2 * cores), MOST_QUEUED);
     }
 
     Executor chores() {
         return chores;
     }
 
-    <T> CompletableFuture<T> read(Supplier<T> read) {
-        return Pools.call(readers, read, loop);
+    /** A read of few keys never waits behind those of many, such as a backlog of another site brings. */
+    <T> CompletableFuture<T> read(int keys, Supplier<T> read) {
+        return Pools.call(keys <= FEW_KEYS ? readers : bulkReaders, read, loop);
     }
 
     /** Runs once {@code earlier} has ended, in whichever way. Its future completes off the loop. */

@@ -78,7 +78,7 @@ final class RocksDisk implements Disk {
             return CompletableFuture.completedFuture(values);
         }
         List<byte[]> wanted = List.copyOf(keys);
-        return threads.read(() -> getFromFiles(column, wanted));
+        return threads.read(wanted.size(), () -> getFromFiles(column, wanted));
     }
 
     /** False if any is not there, or a write has come between two of them, of which they might show only a part. */

@@ -59,6 +59,9 @@ final class ClientCalls {
     }
 
     private CompletableFuture<Call.Nothing> write(ReplicaCalls.Write write) {
+        if (write.original()) {
+            core.queue().noteClient();
+        }
         Shard shard = write.shard();
         List<Row> rows = write.rows();
         requireFilled(core.state().shard(shard));
@@ -78,6 +81,7 @@ final class ClientCalls {
     }
 
     private CompletableFuture<Found> read(ReplicaCalls.Read read) {
+        core.queue().noteClient();
         requireFilled(core.state().shard(read.shard()));
         List<Place> places = new ArrayList<>(read.keys().size());
         for (Key key : read.keys()

@@ -157,8 +157,37 @@ final class Intake {
                 : store(WriteQueue.Kind.STREAM, changes, seals, commit -> {});
     }
 
-    /** Stores the rows of the changes, then the seals, and then does the last step, all in one sync. */
+    /** Stores the rows of the changes. The seals and the last step share the sync of the last rows. */
     CompletableFuture<Void> store(
+            WriteQueue.Kind kind, List<Changes> changes, List<Shard> seals, Consumer<Commit> last) {
+        List<List<Changes>> steps = inSteps(changes, core.queue().streamRowsAtOnce());
+        int earlier = steps.size() - 1;
+        return Async.forEach(steps.subList(0, earlier), 1, step -> storeAtOnce(kind, step, List.of(), commit -> {}))
+                .thenCompose(stored -> storeAtOnce(kind, steps.get(earlier), seals, last));
+    }
+
+    /** At least one. They have no heads. */
+    static List<List<Changes>> inSteps(List<Changes> changes, int rowsInEach) {
+        List<List<Changes>> steps = new ArrayList<>(List.of(new ArrayList<>()));
+        int room = rowsInEach;
+        for (Changes some : changes) {
+            for (int from = 0; from < some.rows().size(); ) {
+                if (room == 0) {
+                    steps.add(new ArrayList<>());
+                    room = rowsInEach;
+                }
+                int count = Math.min(room, some.rows().size() - from);
+                steps.get(steps.size() - 1)
+                        .add(new Changes(
+                                some.shard(), some.origin(), some.rows().subList(from, from + count), List.of()));
+                from += count;
+                room -= count;
+            }
+        }
+        return steps;
+    }
+
+    private CompletableFuture<Void> storeAtOnce(
             WriteQueue.Kind kind, List<Changes> changes, List<Shard> seals, Consumer<Commit> last) {
         String site = sender.from().site();
         boolean isFar = core.isFar(site);

@@ -63,6 +63,12 @@ final class WriteQueue {
     private static final long MOST_KEPT_BYTES = 512 << 20;
     private static final int KEPT_SHARE = 50;
 
+    /** Beside clients, streams go in steps of this part of a page. A whole one would hold up the loop, and a sync, for too long. */
+    private static final int STEPS_IN_A_PAGE = 8;
+
+    /** The other sites together write several times as much as this one. */
+    private static final int STREAM_BYTES_A_CLIENTS_BYTE = 4;
+
     private final ReplicaContext context;
     private final GuardedDisk disk;
     private final ReplicaState state;
@@ -73,6 +79,7 @@ final class WriteQueue {
     private final Queue<Supplier<CompletableFuture<?>>> betweenSyncs = new ArrayDeque<>();
     private final List<Consumer<Commit>> listeners = new ArrayList<>();
     private long tracked;
+    private long clientsUntil;
     private boolean isBusy;
     private boolean isPumping;
     private boolean isPassengerTimed;
@@ -86,10 +93,28 @@ final class WriteQueue {
         this.state = state;
         this.pending = pending;
         this.tail = new LogTail(state, context.limits());
+        this.clientsUntil = context.ports().loop().nanos();
     }
 
     LogTail tail() {
         return tail;
+    }
+
+    /** A client has read or written a table's rows. */
+    void noteClient() {
+        if (!Group.isCatalog(state.group())) {
+            clientsUntil = context.ports().loop().nanos()
+                    + context.limits().probeEvery().toNanos();
+        }
+    }
+
+    private boolean hasClients() {
+        return context.ports().loop().nanos() - clientsUntil < 0;
+    }
+
+    /** How many rows one change of a stream should have at most. */
+    int streamRowsAtOnce() {
+        return hasClients() ? Math.max(2, context.limits().keysAtOnce() / STEPS_IN_A_PAGE) : Integer.MAX_VALUE;
     }
 
     void afterEachSync(Consumer<Commit> listener) {
@@ -241,7 +266,12 @@ final class WriteQueue {
         }
         Commit commit = new Commit(state, pending, context.limits().apartBytes());
         List<Change> taken = new ArrayList<>();
-        lanes.values().forEach(lane -> take(lane, commit, taken));
+        long page = context.limits().pageBytes();
+        long ofClients = take(Kind.CLIENT, page, commit, taken);
+        long besideClients = Math.min(page, page / STEPS_IN_A_PAGE + 1 + STREAM_BYTES_A_CLIENTS_BYTE * ofClients);
+        take(Kind.STREAM, hasClients() ? besideClients : page, commit, taken);
+        take(Kind.FILL, page, commit, taken);
+        take(Kind.PASSENGER, page, commit, taken);
         arePassengersDue = false;
         DiskBatch batch = commit.finish(context.ports().loop().wallMicros());
         boolean isEmpty = batch.changes().isEmpty();
@@ -255,9 +285,11 @@ final class WriteQueue {
         });
     }
 
-    private void take(Lane lane, Commit commit, List<Change> taken) {
+    /** Gives the bytes that it took. */
+    private long take(Kind kind, long mostBytes, Commit commit, List<Change> taken) {
+        Lane lane = lane(kind);
         long bytes = 0;
-        while (!lane.ready.isEmpty() && bytes < context.limits().pageBytes()) {
+        while (!lane.ready.isEmpty() && bytes < mostBytes) {
             Change change = lane.ready.remove();
             bytes += change.bytes;
             taken.add(change);
@@ -267,6 +299,7 @@ final class WriteQueue {
                 change.refusal = e;
             }
         }
+        return bytes;
     }
 
     private void end(Change change, @Nullable Throwable failure) {
