@@ -111,8 +111,14 @@ public final class AgreementBoard {
                         .toList());
     }
 
-    CompletableFuture<Void> echo(Flow flow, List<Moment> beacons) {
-        return replace(ECHOES, flow.key(), last -> new Echo(beacons, ""));
+    CompletableFuture<Void> echo(Map<Flow, List<Moment>> beacons) {
+        return all(ECHOES).thenCompose(rows -> {
+            Map<String, Long> stamps = rows.stream().collect(Collectors.toMap(MetadataRow::key, MetadataRow::stamp));
+            List<MetadataRow> next = new ArrayList<>();
+            beacons.forEach((flow, read) -> next.add(new MetadataRow(
+                    flow.key(), stamps.getOrDefault(flow.key(), 0L) + 1, Tagged.encode(new Echo(read, "")))));
+            return ports.metadata().write(ECHOES, next);
+        });
     }
 
     CompletableFuture<Void> explain(Flow flow, String waitingFor) {

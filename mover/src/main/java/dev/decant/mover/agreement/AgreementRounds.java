@@ -13,6 +13,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Group;
 import dev.decant.store.transfer.Barriers;
+import dev.decant.store.transfer.Moment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class AgreementRounds {
     private final Barriers barriers;
     private final GroupTidier tidier;
     private final Convoy convoy;
+    private final Map<Flow, List<Moment>> unechoed = new LinkedHashMap<>();
 
     private final List<PeriodicTask> routines;
     private final Map<Flow, PeriodicTask> rounds = new LinkedHashMap<>();
@@ -120,15 +122,13 @@ public final class AgreementRounds {
         // A table's facts come by the catalog, and say which of its copies clients read.
         return board.beacons()
                 .thenCompose(beacons -> barriers.pass(Group.CATALOG, flow.from(), flow.to())
-                        .thenCompose(passed -> convoy.gather())
-                        .thenCompose(gathered -> Async.forEach(
+                        .thenCompose(passed -> Async.forEach(
                                 board.placements().stream()
                                         .filter(it -> it.name().equals(flow.placement()))
                                         .toList(),
                                 1,
                                 placement -> tidier.withAllGroups(placement).thenCompose(all -> cover(flow, all))))
-                        .thenCompose(tidied -> convoy.gather())
-                        .thenCompose(gathered -> board.echo(flow, beacons))
+                        .thenCompose(tidied -> echo(flow, beacons))
                         .thenApply(echoed -> beacons.size() >= settings.sites().size()))
                 .exceptionallyCompose(failure -> board.explain(
                                 flow, String.valueOf(Async.cause(failure).getMessage()))
@@ -138,5 +138,14 @@ public final class AgreementRounds {
     private CompletableFuture<Void> cover(Flow flow, Placement placement) {
         return Async.forEach(placement.groups(), GROUPS_AT_ONCE, group -> barriers.pass(group, flow.from(), flow.to()))
                 .thenCompose(covered -> convoy.share(placement, () -> tidier.tidy(placement)));
+    }
+
+    private CompletableFuture<Void> echo(Flow flow, List<Moment> beacons) {
+        unechoed.put(flow, beacons);
+        return convoy.share("echo", () -> {
+            Map<Flow, List<Moment>> all = new LinkedHashMap<>(unechoed);
+            unechoed.clear();
+            return board.echo(all);
+        });
     }
 }

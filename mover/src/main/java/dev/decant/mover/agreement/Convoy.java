@@ -50,10 +50,6 @@ final class Convoy {
         return done;
     }
 
-    CompletableFuture<Void> gather() {
-        return share("", Async::done);
-    }
-
     private void leave(Stop at) {
         if (at.equals(stop)) {
             stop = new Stop();

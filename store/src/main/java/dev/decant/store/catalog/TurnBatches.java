@@ -10,16 +10,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /**
- * Lets the items that are added in one turn of the loop share a call. No batch waits for another, so one that hangs holds up
- * nothing that comes later.
+ * While several calls are under way, lets the items that are added in one turn of the loop share the next. No batch waits for
+ * another, so one that hangs holds up nothing that comes later.
  *
  * @param <K> what the items of one batch must have in common
  */
 final class TurnBatches<K, I, R> {
+    /** Up to here an item goes alone and at once. */
+    private static final int FEW_CALLS = 4;
+
     private final ProtocolLoop loop;
     private final long mostWeight;
     private final BiFunction<K, List<I>, CompletableFuture<R>> send;
     private final Map<K, Batch> open = new HashMap<>();
+    private int underWay;
 
     /** What a whole batch gave, and where the caller's item stood in it. */
     record Share<R>(R result, int index) {}
@@ -48,6 +52,9 @@ final class TurnBatches<K, I, R> {
     }
 
     CompletableFuture<Share<R>> add(K key, I item, long weight) {
+        if (underWay < FEW_CALLS) {
+            return call(key, List.of(item)).thenApply(result -> new Share<>(result, 0));
+        }
         Batch batch = open.get(key);
         if (batch == null || batch.weight + weight > mostWeight) {
             batch = begin(key);
@@ -65,7 +72,7 @@ final class TurnBatches<K, I, R> {
             // Closed first: a read that joined it later could miss a write that was acknowledged before that read
             // began.
             open.remove(key, batch);
-            Async.call(() -> send.apply(key, batch.items)).whenComplete((result, failure) -> {
+            call(key, batch.items).whenComplete((result, failure) -> {
                 if (failure == null) {
                     batch.result.complete(result);
                 } else {
@@ -74,5 +81,10 @@ final class TurnBatches<K, I, R> {
             });
         });
         return batch;
+    }
+
+    private CompletableFuture<R> call(K key, List<I> items) {
+        underWay++;
+        return Async.call(() -> send.apply(key, items)).whenComplete((result, failure) -> underWay--);
     }
 }
