@@ -119,8 +119,10 @@ final class SpaceReclaimer {
             List<Deleted> ofColumn =
                     free.stream().filter(it -> it.range.column() == column).toList();
 
+            // Only once, since writers wait while thousands of files are listed.
+            List<SstFileMetaData> files = ofColumn.isEmpty() ? List.of() : filesOf(column);
             for (List<Deleted> near : gather(ofColumn)) {
-                if (!isWorthCompacting(near)) {
+                if (!isWorthCompacting(near, files)) {
                     left.addAll(near);
                 } else if (!isHeld.getAsBoolean() && spanOf(near).compact(database)) {
                     forget(near);
@@ -188,7 +190,7 @@ final class SpaceReclaimer {
         return groups;
     }
 
-    private boolean isWorthCompacting(List<Deleted> near) {
+    private boolean isWorthCompacting(List<Deleted> near, List<SstFileMetaData> files) {
         if (near.stream().anyMatch(SpaceReclaimer::isDue)) {
             return true;
         }
@@ -197,7 +199,7 @@ final class SpaceReclaimer {
                 near.stream().mapToLong(it -> it.range.storedBytes(database)).sum();
         return gain >= LEAST_GAIN_BYTES
                 && gain * MOST_BYTES_READ_FOR_ONE_GAINED
-                        >= filesOf(span.column()).stream()
+                        >= files.stream()
                                 .filter(span::overlaps)
                                 .mapToLong(SstFileMetaData::size)
                                 .sum();

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import java.util.Comparator;
 import dev.decant.protocol.row.Key;
 import dev.decant.store.call.DeadlineCalls;
 import dev.decant.store.call.Handlers;
@@ -49,7 +50,8 @@ final class DeadlineIndex {
     }
 
     private CompletableFuture<DeadlineCalls.DueShards> shards(DeadlineCalls.AskShards ask) {
-        List<ShardRecord> filled = core.state().shards(it -> it.state() == ShardState.FILLED);
+        // Unsorted, as this is the loop, and there may be thousands.
+        List<ShardRecord> filled = core.state().records().all().filter(it -> it.state() == ShardState.FILLED).toList();
         List<LogVector> logged =
                 filled.stream().map(it -> core.state().lastLogged(it.shard())).toList();
         Map<Shard, Look> before = ++calls % CALLS_PER_FULL_LOOK == 0 ? Map.of() : looks;
@@ -70,6 +72,7 @@ final class DeadlineIndex {
                             due.add(new DeadlineCalls.DueShard(record.shard(), record.table()));
                         }
                     }
+                    due.sort(Comparator.comparing(DeadlineCalls.DueShard::shard));
                     return new DeadlineCalls.DueShards(due);
                 })
                 .thenApply(due -> {
