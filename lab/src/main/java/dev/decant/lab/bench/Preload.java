@@ -1,5 +1,6 @@
 package dev.decant.lab.bench;
 
+import dev.decant.cluster.ClusterProcess;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.cluster.LocalCluster;
@@ -19,7 +20,7 @@ final class Preload {
     static void run(LocalCluster cluster, Load load) {
         Duration delay = Durations.parse(requireNonNull(cluster.file().delay()));
         cluster.delay(Duration.ZERO);
-        load.preload();
+        load.preload(Math.max(4 * load.clients().size(), cluster.processes(ClusterProcess.Role.SERVER).size()));
         Instant written = Instant.now();
         load.tables().stream().map(Table::placement).distinct().forEach(placement -> {
             if (load.clients().size() > 1
