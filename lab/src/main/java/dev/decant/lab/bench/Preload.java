@@ -1,8 +1,8 @@
 package dev.decant.lab.bench;
 
-import dev.decant.cluster.ClusterProcess;
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
@@ -20,7 +20,9 @@ final class Preload {
     static void run(LocalCluster cluster, Load load) {
         Duration delay = Durations.parse(requireNonNull(cluster.file().delay()));
         cluster.delay(Duration.ZERO);
-        load.preload(Math.max(4 * load.clients().size(), cluster.processes(ClusterProcess.Role.SERVER).size()));
+        load.preload(Math.max(
+                4 * load.clients().size(),
+                cluster.processes(ClusterProcess.Role.SERVER).size()));
         Instant written = Instant.now();
         load.tables().stream().map(Table::placement).distinct().forEach(placement -> {
             if (load.clients().size() > 1

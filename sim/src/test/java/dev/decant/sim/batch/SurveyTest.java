@@ -6,15 +6,21 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.groups.GroupCapacity;
+import dev.decant.mover.nodes.Seatings;
 import dev.decant.operations.plan.TableSurvey;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SurveyTest {
@@ -72,6 +79,34 @@ class SurveyTest {
 
             assertThat(bytesOf("growing")).isBetween(1000L * count, 1200L * count);
         }
+    }
+
+    @Test
+    void manyTablesAreMeasuredInAFewCallsAndEachKeepsItsOwnSize() {
+        create("empty", "full");
+        byte[] document = ("\"" + "x".repeat(1000) + "\"").getBytes(UTF_8);
+        for (int count = 0; count < 40; count++) {
+            Key key = Key.of("k" + count);
+            ask(0, role -> role.documents().put(TableRef.named("full"), key, document));
+        }
+        Storage empty =
+                ask(0, role -> role.tables().describe("empty")).primary().orElseThrow();
+        Storage full = ask(0, role -> role.tables().describe("full")).primary().orElseThrow();
+        StoreClient client = world.nodes().clientIn(0);
+        List<String> calls = new ArrayList<>();
+        world.nodes()
+                .network()
+                .intercept(it -> it.call().kind().equals(TransferCalls.SIZES) && !calls.add(it.address()));
+
+        long[] sizes = world.await(new GroupCapacity(client, new Seatings(client)::of)
+                .roughSizes(IntStream.range(0, 3000)
+                        .mapToObj(it -> it % 3 == 0 ? full : empty)
+                        .toList()));
+
+        for (int i = 0; i < 3000; i++) {
+            assertThat(sizes[i]).isBetween(i % 3 == 0 ? 20_000L : 0, i % 3 == 0 ? 80_000L : 0);
+        }
+        assertThat(calls).hasSizeLessThan(10);
     }
 
     private long bytesOf(String table) {

@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import java.util.Comparator;
 import dev.decant.protocol.row.Key;
 import dev.decant.store.call.DeadlineCalls;
 import dev.decant.store.call.Handlers;
@@ -11,6 +10,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,11 @@ final class DeadlineIndex {
 
     private CompletableFuture<DeadlineCalls.DueShards> shards(DeadlineCalls.AskShards ask) {
         // Unsorted, as this is the loop, and there may be thousands.
-        List<ShardRecord> filled = core.state().records().all().filter(it -> it.state() == ShardState.FILLED).toList();
+        List<ShardRecord> filled = core.state()
+                .records()
+                .all()
+                .filter(it -> it.state() == ShardState.FILLED)
+                .toList();
         List<LogVector> logged =
                 filled.stream().map(it -> core.state().lastLogged(it.shard())).toList();
         Map<Shard, Look> before = ++calls % CALLS_PER_FULL_LOOK == 0 ? Map.of() : looks;
