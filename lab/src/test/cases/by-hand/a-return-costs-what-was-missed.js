@@ -1,6 +1,7 @@
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring
 // Under writes, a node that has rebooted votes within 10 s, and it and its neighbours have read less than a tenth of its data by then. It then loses its
-// disk, and is rebuilt. Each time it must serve what only it and a dead neighbour had. GB=10 makes the table larger.
+// disk, and is rebuilt. Each time it must serve what only it and a dead neighbour had. GB=10 makes the table larger,
+// and BATCH=100 the writes ten times as many.
 'use strict';
 const {fs, of, sleep, range, now, say, noise, table, write, kill, reboot, start, probe, promise} = require('../lib');
 const {missing} = require('../lib-returning-node');
@@ -16,7 +17,7 @@ probe('a-return-costs-what-was-missed', async () => {
 
   let writing = true;
   const writer = (async () => {
-    for (let i = 0; writing; i++, await sleep(0.05)) await write(path, 'put', range(10).map(k => `w${i}-${k}`), () => ({v: noise(1000)}));
+    for (let i = 0; writing; i++, await sleep(0.05)) await write(path, 'put', range(process.env.BATCH ?? 10).map(k => `w${i}-${k}`), () => ({v: noise(1000)}));
   })();
   writer.catch(() => {}); // It is awaited below.
 
