@@ -197,6 +197,11 @@ final class RocksDisk implements Disk {
     }
 
     @Override
+    public void setShortHanded(boolean isShortHanded) {
+        scrubber.setShortHanded(isShortHanded);
+    }
+
+    @Override
     public void vouch(byte[] note) {
         // Once it is closed, the proof may be that of the next opening.
         if (!isClosing) {

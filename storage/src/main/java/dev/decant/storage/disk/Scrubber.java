@@ -1,6 +1,7 @@
 package dev.decant.storage.disk;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -14,18 +15,35 @@ final class Scrubber {
     private static final Duration LONGEST_ROUND = Duration.ofDays(14);
     private static final long SMALL_BYTES = 128 << 20;
     private static final Duration LONGEST_REST = Duration.ofHours(1);
+    private static final Duration LONGEST_DELAY = Duration.ofMinutes(5);
+
+    /** A neighbour that is heard again has yet to catch up. */
+    private static final Duration CATCHING_UP = Duration.ofSeconds(30);
 
     private final Database database;
     private long dueNanos = System.nanoTime() + SHORTEST_ROUND.toNanos();
     private @Nullable String last;
+    private volatile boolean isShortHanded;
+    private long busyUntilNanos = System.nanoTime();
 
     Scrubber(Database database) {
         this.database = database;
     }
 
+    void setShortHanded(boolean isShortHanded) {
+        this.isShortHanded = isShortHanded;
+    }
+
     /** One thread calls it, every second or so. */
-    void checkIfDue(BooleanSupplier isHeld) {
-        long now = System.nanoTime();
+    void checkIfDue(long now, BooleanSupplier isHeld) {
+        if (isShortHanded) {
+            busyUntilNanos = now + CATCHING_UP.toNanos();
+        }
+        if (now - dueNanos < 0
+                || (now - busyUntilNanos < 0
+                        && now - dueNanos < delay(bytes(), files().size()).toNanos())) {
+            return;
+        }
         // Several small files may be due in one second, but what a hold has put off is not made up for.
         dueNanos = now - Math.min(now - dueNanos, Duration.ofSeconds(1).toNanos());
         while (now - dueNanos >= 0 && !isHeld.getAsBoolean()) {
@@ -39,10 +57,15 @@ final class Scrubber {
         return Duration.ofSeconds(Math.min((long) seconds, LONGEST_ROUND.toSeconds()));
     }
 
+    /** How long a check may wait for a neighbour. A small replica's costs little, and no round may outlast the longest. */
+    static Duration delay(long bytes, int files) {
+        Duration slack = LONGEST_ROUND.minus(round(bytes)).dividedBy(files + 1);
+        return bytes <= SMALL_BYTES ? Duration.ZERO : Collections.min(List.of(LONGEST_DELAY, slack));
+    }
+
     void checkNext() {
         List<String> files = files();
-        long bytes = database.use(rocks -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
-        dueNanos += Math.min(LONGEST_REST.toNanos(), round(bytes).toNanos() / (files.size() + 1));
+        dueNanos += Math.min(LONGEST_REST.toNanos(), round(bytes()).toNanos() / (files.size() + 1));
         if (files.isEmpty()) {
             return;
         }
@@ -64,6 +87,10 @@ final class Scrubber {
                 }
             }
         });
+    }
+
+    private long bytes() {
+        return database.use(rocks -> rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
     }
 
     private List<String> files() {

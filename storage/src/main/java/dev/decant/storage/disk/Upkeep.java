@@ -136,7 +136,7 @@ final class Upkeep implements AutoCloseable {
         forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld, isPatient));
         forEachDisk(disk -> disk.eraser().work(budget::isHeld));
         forEachDisk(disk -> disk.smallFiles().merge(budget::isHeld));
-        forEachDisk(disk -> disk.scrubber().checkIfDue(budget::isHeld));
+        forEachDisk(disk -> disk.scrubber().checkIfDue(System.nanoTime(), budget::isHeld));
     }
 
     /** How many disks have a flush, a compaction or reclaiming under way or due. */

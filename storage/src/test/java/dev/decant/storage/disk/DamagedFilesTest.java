@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -435,6 +436,35 @@ class DamagedFilesTest {
         assertThat(Scrubber.round(100 << 20)).hasSeconds(30);
         assertThat(Scrubber.round(1L << 30)).hasMinutes(32);
         assertThat(Scrubber.round(500L << 30)).hasDays(14);
+    }
+
+    @Test
+    void aLargeReplicaPutsOffItsChecksUntilItsNeighbourHasReturned() throws IOException {
+        byte[] noise = new byte[1 << 20];
+        new Random(1).nextBytes(noise);
+        await(disk.ingest(List.of(disk.stage(Rows.entries("m", 130).stream()
+                .map(it -> new Disk.Entry(it.key(), noise))
+                .toList()))));
+        for (Path file : machine.files(ROWS)) {
+            flip(file, 10);
+        }
+        long minute = Duration.ofMinutes(1).toNanos();
+        long now = System.nanoTime();
+
+        disk.setShortHanded(true);
+        disk.scrubber().checkIfDue(now + minute, () -> false);
+        disk.setShortHanded(false);
+        disk.scrubber().checkIfDue(now + minute + minute / 4, () -> false);
+
+        assertThatThrownBy(() -> disk.scrubber().checkIfDue(now + 2 * minute, () -> false))
+                .isInstanceOf(DiskFailure.class);
+    }
+
+    @Test
+    void noCheckWaitsLongForANeighbour() {
+        assertThat(Scrubber.delay(100 << 20, 4)).isZero();
+        assertThat(Scrubber.delay(1L << 30, 16)).hasMinutes(5);
+        assertThat(Scrubber.delay(500L << 30, 8000)).isZero();
     }
 
     /** The next files of that kind are links to a device that is always full. */

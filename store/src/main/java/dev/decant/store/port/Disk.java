@@ -82,6 +82,9 @@ public interface Disk {
     /** What its files take, as of a few seconds ago. */
     long usedBytes();
 
+    /** While a neighbour is away, and as it returns, this disk does that one's share too. So it may put off its routine checks. */
+    default void setShortHanded(boolean isShortHanded) {}
+
     /**
      * Keeps a note of at most 128 bytes in the machine's memory, where it outlives this process but not a reboot, in place
      * of any earlier one. Beside it the disk counts every sync, those of ingests too.

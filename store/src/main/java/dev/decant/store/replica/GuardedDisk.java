@@ -90,6 +90,10 @@ final class GuardedDisk {
         return disk.usedBytes();
     }
 
+    void setShortHanded(boolean isShortHanded) {
+        disk.setShortHanded(isShortHanded);
+    }
+
     long sizeOf(Layout.Span span) {
         return blocking(() -> disk.sizeOf(Disk.Column.ROWS, span.from(), span.to()));
     }

@@ -76,6 +76,7 @@ final class Subscriptions implements Subscription.Owner {
                         .filter(site -> !isReplaced && !isAnyAhead(site, it -> it.senderHears(site)))
                         .toList(),
                 site -> subscribe(site, () -> core.roster().group().candidatesIn(site)));
+        core.disk().setShortHanded(!hearsAllNeighbours());
         List<String> now = new ArrayList<>();
         if (!isReplaced && (group.seats() == 1 || near.values().stream().anyMatch(Subscription::flows))) {
             now.add(home);
