@@ -30,11 +30,9 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
         // On a full disk, this may be the room that the opening needs.
         Folders.deleteAll(path.resolve(Staging.FOLDER));
         // A note is of this boot, so then no power was lost.
-        if (proof.note().isEmpty()) {
-            TornTail.cutIn(path);
-        }
+        List<String> checked = proof.note().isEmpty() ? TornTail.cutIn(path) : List.of();
         for (String name : names) {
-            if (name.endsWith(".log")) {
+            if (name.endsWith(".log") && !checked.contains(name)) {
                 RecordFile.wholeBytes(path.resolve(name));
             }
         }

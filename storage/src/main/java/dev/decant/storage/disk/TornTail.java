@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -25,8 +26,9 @@ final class TornTail {
 
     private TornTail() {}
 
-    /** In the MANIFEST, and in the last log that was written to. */
-    static void cutIn(Path folder) throws IOException, RocksDBException {
+    /** In the MANIFEST, and in the last log that was written to. Gives the names of those, which it has read whole. */
+    static List<String> cutIn(Path folder) throws IOException, RocksDBException {
+        List<String> read = new ArrayList<>();
         for (String kind : List.of("[0-9]+\\.log", "MANIFEST-[0-9]+")) {
             Optional<String> last = Folders.names(folder).stream()
                     .filter(name ->
@@ -34,8 +36,10 @@ final class TornTail {
                     .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
             if (last.isPresent()) {
                 cut(folder.resolve(last.get()));
+                read.add(last.get());
             }
         }
+        return read;
     }
 
     private static void cut(Path file) throws IOException, RocksDBException {
