@@ -189,7 +189,7 @@ public final class LineKeeper {
     }
 
     /** Sorts the rows of one partition at a time into the living and the dead. */
-    private final class Sieve {
+    private static final class Sieve {
         final List<RowHead> dead = new ArrayList<>();
         final long now;
         final long surelyPast;
