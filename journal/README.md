@@ -661,3 +661,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1963](1963-what-reviews-and-whole-runs-found.md) What reviews and whole runs found, and what is still open.
 - [2160](2160-a-thousand-machines.md) A thousand machines, and the cell beside them.
 - [2080](2080-two-checks-restored-and-a-race-closed.md) A small fill that resumes, feeds that outlast a retired placement, and the race of separators.
+- [2040](2040-collecting-markers.md) Collecting markers, the late replica, and what an erasure has to rewrite.
