@@ -24,6 +24,8 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                         throw RequestRefused.noTable(table);
                     }
                     // A deleted table of the name counts too: its lost shard would hold up every repair.
+                    // So does a creation that is not promoted yet, which may wait for a site that cannot join without
+                    // it.
                     // Movers then fill any other live storage from this one.
                     return Async.forEach(
                             LostShards.readable(facts),
@@ -31,6 +33,8 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                             incarnation -> Async.forEach(
                                     incarnation
                                             .lastSwitchIn(settings.site())
+                                            .or(() -> incarnation.orMaybeServed(List.of()).stream()
+                                                    .findFirst())
                                             .map(Shard::allOf)
                                             .orElse(List.of()),
                                     Copies.SHARDS_AT_ONCE,
