@@ -10,7 +10,7 @@ import java.util.Arrays;
  * The machine's own count of the cores that this process may use, whoever used them: much of a request's cost is the
  * kernel's. What the host stole counts as idle, since that is what drifts. All zero where there is no such count.
  */
-record CpuTicks(long busy, long idle) {
+record CpuTicks(int cores, long busy, long idle) {
     static CpuTicks now() {
         try {
             BigInteger allowed = Files.readAllLines(Path.of("/proc/self/status")).stream()
@@ -23,9 +23,9 @@ record CpuTicks(long busy, long idle) {
                     .map(line -> line.split(" ", 10))
                     .filter(fields -> allowed.testBit(Integer.parseInt(fields[0].substring("cpu".length()))))
                     .map(CpuTicks::ofCore)
-                    .reduce(new CpuTicks(0, 0), CpuTicks::plus);
+                    .reduce(new CpuTicks(0, 0, 0), CpuTicks::plus);
         } catch (IOException notLinux) {
-            return new CpuTicks(0, 0);
+            return new CpuTicks(0, 0, 0);
         }
     }
 
@@ -33,11 +33,11 @@ record CpuTicks(long busy, long idle) {
     private static CpuTicks ofCore(String[] fields) {
         long[] ticks = Arrays.stream(fields, 1, 9).mapToLong(Long::parseLong).toArray();
         long idle = ticks[3] + ticks[4] + ticks[7];
-        return new CpuTicks(Arrays.stream(ticks).sum() - idle, idle);
+        return new CpuTicks(1, Arrays.stream(ticks).sum() - idle, idle);
     }
 
     private CpuTicks plus(CpuTicks other) {
-        return new CpuTicks(busy + other.busy, idle + other.idle);
+        return new CpuTicks(cores + other.cores, busy + other.busy, idle + other.idle);
     }
 
     /** Without a count, the machine is taken to be half busy. */

@@ -38,7 +38,13 @@ public class WorkBudget {
      * Where requests take this much of the machine, background work gets half of what they leave. Beyond it, twice the
      * requests get about half the work beside them, so that every node adds about as much to the site's slowest requests.
      */
-    private static final double FEW_REQUESTS = 0.035;
+    private static final double FEW_REQUESTS = 0.15;
+
+    /** The same for a node that was sized for only a part of its machine. Its neighbours' work uses the same disk and caches. */
+    private static final double FEW_REQUESTS_IF_SHARED = 0.035;
+
+    /** A disk of a node's own delays only one of a write's three replicas at a time. */
+    private static final double LEAST_RESTRAINT_IF_ALONE = 0.7;
 
     private static final Duration FILLS_LINGER = Duration.ofSeconds(4);
     private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
@@ -147,11 +153,14 @@ public class WorkBudget {
 
     private double share() {
         double taken = Math.max(0, requests);
+        boolean isAlone = ownCores.getAsInt() >= ticks.cores();
+        double few = isAlone ? FEW_REQUESTS : FEW_REQUESTS_IF_SHARED;
+        double part = Math.max(isAlone ? LEAST_RESTRAINT_IF_ALONE : 0, restraint);
         return policy.sharePercent() > 0
                 ? policy.sharePercent() / 100.0
                 : Math.max(
                         Math.max(LEAST_SHARE, LEAST_CORES / ownCores.getAsInt()),
-                        restraint * (1 - taken) * FEW_REQUESTS / (FEW_REQUESTS + taken));
+                        part * (1 - taken) * few / (few + taken));
     }
 
     private static int percent(double share) {

@@ -10,7 +10,6 @@ import dev.decant.storage.work.PacedWorkers;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.host.StoreNode;
 import dev.decant.store.port.NodePorts;
-import dev.decant.store.port.StoreLimits;
 import dev.decant.wire.WireListener;
 import dev.decant.wire.WireNetwork;
 import dev.decant.wire.process.JsonLogs;
@@ -74,7 +73,11 @@ final class StorageProcess {
         disks = new RocksDisks(setup, Proofs.ofMachine(), loop, diskBudget, diskBudget);
         network = new WireNetwork(loop, config.credentials());
         NodePorts ports = new NodePorts(loop, network, disks, workers, new LoggingEventListener(meters));
-        node = onLoop(() -> new StoreNode(ports, config.node(), config.access(), StoreLimits.STANDARD))
+        node = onLoop(() -> new StoreNode(
+                        ports,
+                        config.node(),
+                        config.access(),
+                        new HeapLimits(Runtime.getRuntime().maxMemory())))
                 .join();
         report = onLoop(node::report).join();
         calls = new WireListener(loop, config.credentials(), node);

@@ -47,6 +47,7 @@ public final class BackgroundControl {
     private final Map<String, Hold> holds = new TreeMap<>();
     private BackgroundLimits current = BackgroundLimits.NONE;
     private long limitsStamp;
+    private int lowBudget;
     private Optional<Long> lastReadAt = Optional.empty();
     private List<NodeLoad> nodes = List.of();
 
@@ -68,6 +69,11 @@ public final class BackgroundControl {
     /** This site's nodes that answered last time. */
     List<NodeLoad> nodes() {
         return nodes;
+    }
+
+    /** The budget that three in four of them have at least, in percent. */
+    int lowBudget() {
+        return lowBudget;
     }
 
     /** As last read. */
@@ -202,7 +208,15 @@ public final class BackgroundControl {
         return ports.capacity()
                 .follow(new BackgroundPolicy(
                         limitsStamp, share, ownHold().stamp(), heldFor().toMillis()))
-                .thenAccept(loads -> nodes = loads);
+                .thenAccept(loads -> {
+                    nodes = loads;
+                    lowBudget = loads.stream()
+                            .mapToInt(NodeLoad::budget)
+                            .sorted()
+                            .skip(loads.size() / 4)
+                            .findFirst()
+                            .orElse(0);
+                });
     }
 
     /** Fetches a change that was lost on its way from another site. */

@@ -172,7 +172,8 @@ final class Upkeep implements AutoCloseable {
             forEachDisk(disk -> {
                 boolean isFarBehind = isFarBehind(disk.database());
                 isAnyFarBehind.compareAndSet(false, isFarBehind);
-                boolean waits = (isHeld && !(isShortHold && isRunning(disk))) || (isDeferred && !disk.isTidying());
+                boolean waits = (isHeld && !(isShortHold && !turns.isShort() && isRunning(disk)))
+                        || (isDeferred && !disk.isTidying());
                 if (!turns.allows(disk) || (waits && !isFarBehind)) {
                     if (halted.add(disk)) {
                         disk.database().run(RocksDB::abortAllCompactions);

@@ -46,6 +46,16 @@ public interface StoreLimits {
         return 8 << 20;
     }
 
+    /** Pieces of each priority that a node sends at once. */
+    default int piecesAtOnce() {
+        return 4;
+    }
+
+    /** A replica refuses pieces while it has this many bytes of them in memory. */
+    default long waitingPieceBytes() {
+        return queuedBytes();
+    }
+
     /** A piece crosses the network in calls of this size, so that no loop spends long on one. */
     default int partBytes() {
         return 240 << 10;

@@ -43,7 +43,7 @@ final class Loader {
         core.disk().requireOpen();
         core.queue().requireRoom();
         Line line = lines.computeIfAbsent(pace, it -> new Line());
-        if (line.bytes + line.parcelBytes > core.limits().queuedBytes()) {
+        if (line.bytes + line.parcelBytes > core.limits().waitingPieceBytes()) {
             throw new Unavailable("too many rows of fills wait for its disk");
         }
         return line;

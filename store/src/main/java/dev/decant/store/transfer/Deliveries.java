@@ -33,14 +33,14 @@ final class Deliveries {
      */
     static final String NEARLY_FULL = "nearly full";
 
-    /** Of each priority, so that work which is held does not stand before work which is not. */
-    private static final int PIECES_IN_MEMORY = 4;
-
     /** For each core of its budget, a node sends this much in a second. That takes about the whole core at each end. */
     private static final double BYTES_PER_CORE = 400e6;
 
     private final ProtocolLoop loop;
     private final Duration grace;
+    private final int piecesAtOnce;
+
+    /** For each priority, so that work which is held does not stand before work which is not. */
     private final Map<Optional<WorkPriority>, ConcurrencyLimiter> room = new HashMap<>();
 
     /** By node, the pieces that are still on their way and that nobody waits for any more. */
@@ -53,11 +53,12 @@ final class Deliveries {
 
     Deliveries(ProtocolLoop loop, StoreLimits limits) {
         this.loop = loop;
+        this.piecesAtOnce = limits.piecesAtOnce();
         this.grace = limits.callTimeout();
     }
 
     <T> CompletableFuture<T> withRoom(Optional<WorkPriority> pace, Supplier<CompletableFuture<T>> piece) {
-        return room.computeIfAbsent(pace, first -> new ConcurrencyLimiter(() -> PIECES_IN_MEMORY))
+        return room.computeIfAbsent(pace, first -> new ConcurrencyLimiter(() -> piecesAtOnce))
                 .pass(piece);
     }
 

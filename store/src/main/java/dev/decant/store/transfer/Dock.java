@@ -26,7 +26,7 @@ final class Dock {
 
     void keep(Part part) {
         long id = part.shipment();
-        if (bytes > limits.queuedBytes()) {
+        if (bytes > limits.waitingPieceBytes()) {
             remove(id);
             throw new Unavailable("too many rows of fills are on their way to it");
         }

@@ -1,0 +1,18 @@
+package dev.decant.storage;
+
+import dev.decant.store.port.StoreLimits;
+
+/** The store's limits, with more of a fill's pieces in memory if the heap is large. */
+record HeapLimits(long heapBytes) implements StoreLimits {
+    private static final int MOST_PIECES = 12;
+
+    @Override
+    public int piecesAtOnce() {
+        return (int) Math.max(STANDARD.piecesAtOnce(), Math.min(MOST_PIECES, heapBytes / 64 / pieceBytes()));
+    }
+
+    @Override
+    public long waitingPieceBytes() {
+        return Math.max(STANDARD.waitingPieceBytes(), heapBytes / 16);
+    }
+}
