@@ -662,3 +662,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2160](2160-a-thousand-machines.md) A thousand machines, and the cell beside them.
 - [2080](2080-two-checks-restored-and-a-race-closed.md) A small fill that resumes, feeds that outlast a retired placement, and the race of separators.
 - [2040](2040-collecting-markers.md) Collecting markers, the late replica, and what an erasure has to rewrite.
+- [2000](2000-moves-are-paced-by-the-site.md) Moves are paced by the size of the site, and small pieces pass large ones.

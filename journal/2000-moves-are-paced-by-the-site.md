@@ -1,0 +1,58 @@
+# Moves are paced by the site
+
+## The problem
+
+[1801](1801-what-still-keeps-moves-noticed.md) left steps that no budget covered. Runs of 321ddb68 and 04e7aeb9 on separate machines then showed that the pacing had been fitted to twelve nodes on one disk.
+
+| where | seen |
+| --- | --- |
+| Three hot nodes of one core, 70% busy | 600 MB moved at about 2.5 MB/s. The share sat at its 5%, compaction took most of that, and each hold threw the compactions away. The copy ran on ordinary threads, and the compilers took 23% of a node's CPU |
+| Two sites of the rig, 3,000 requests a second each | 33 to 40 MB/s by default. With the budget lifted, 115 and 138 MB/s, at 1.12 times the reads' p99 and 1.15 times the writes' |
+
+**The roofline.** On those machines a row of 1 KB costs about 66 µs in each site's workers. So 40 GB in 8 minutes need 5.5 cores of a site, which 216 nodes have even at 5%.
+But two movers kept 16 loads in flight, whatever the site's size, and a budget cannot be saved up.
+
+## What was built
+
+| change | why |
+| --- | --- |
+| `SitePace`: 1.5 to 5.5 chunks in flight for each node, more large moves, and slices down to 32 MiB | Most nodes had nothing to do |
+| A piece is paid for afterwards | At 5%, each stage of a lone piece had first waited 28 times its CPU |
+| Pieces of up to 1 MiB have their own lane and priority | A table's chunks go one after another, and each waited for some large piece's debt. Found by arithmetic, and not in a run |
+| A node with a machine of its own gets 34% at a fifth, and not 12%. Any node gets 0.15 of a core | The runs above |
+| Small moves begin at even intervals while clients are busy | Their steps run on the nodes' loops |
+| A gathered batch of calls to the catalog goes as one. Its first four had gone alone | See below |
+| A server loads a busy table's view as soon as it is announced, and servers are woken eight at a time | Four announcements of a move each kept a request waiting on every server |
+| Parts are spaced on the wire; the full compiler is niced once a node fills; the idle class is given up later | All three took a single core from its clients |
+| Compaction crawls through a short hold, and gets a quarter of the budget beside fills. Files are not rewritten for purged space while fills go on and the disk is under half full | See above. A batch would also have had the same files rewritten after every few purges |
+| A purge's note for the reclaimer rides on the next sync | It had one of its own |
+
+Only the shared calls were measured by themselves. In the simulator, 48 moves in four sites, through to their purge, took 5.8 s before and 5.7 s after.
+
+| calls | before | after |
+| --- | --- | --- |
+| all | 28,703 | 19,892 |
+| movers' writes to the catalog | 4,707 | 1,428 |
+| their reads | 3,151 | 1,543 |
+| for shards' marks | 10,590 | 8,322 |
+
+A mistake on the way: with more lanes than slices of its own, a mover at once repeated the slices that it had offered to its helper. A pass is now shared only from twice its lanes on.
+
+## What is left on one machine
+
+These are single runs on 32 cores, with the first half of the changes.
+
+| | 321ddb68 | then |
+| --- | --- | --- |
+| `lab bench move --megabytes 10 --rate 2000`: seconds; cores, over the quiet ones; p99 of reads / writes, ms | 4.6; 14.7; 38 / 78 | 5.0; 12.3; 36 / 78 |
+| 2,000 small moves in one site: seconds to the purge | 17 | 54 |
+| their p99 of reads / writes, ms, and that before | 20.1 / 26.8; 3.8 / 5.9 | 9.5 / 14.5; 4.3 / 6.9 |
+
+So a third fewer calls hardly changed what 48 tiny moves cost. That is over 1 ms a call, and the likely cause is 28 JVMs that run those paths cold, and compile them.
+In a profile of 200 MB, the copy's own threads took 28 µs a row in a site. Four sites then need 112 µs before any step, packet or sync, so 90 cannot be met while all three replicas read their copy back.
+At 60 MB/s the one disk would write 720 MB/s, before compression, and read it again.
+
+| tried, and dropped | result, one run each |
+| --- | --- |
+| Pauses of 4 ms as the collector's goal, with a hedge after 3 ms | Reads' p99 during the move was 7.7 ms, against 8.0 and 8.4. A wrong guess: a node had paused for at most 28 ms in all, in 22 s |
+| Letting the mover skip a carry by the marks alone | Not built. It is a new rule of safety, and saves nothing where each shard has other nodes |
