@@ -1,6 +1,7 @@
 package dev.decant.operations.role;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.sites.SiteFact;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
@@ -19,7 +20,7 @@ public record SiteCommands(StoreClient store, SiteRegistry sites) {
             sites.requireNotRetired();
             requireUnused(site);
             if (charter.has(site)) {
-                return store.directory().nodes().thenAccept(listed -> requireAmong(site, given, listed));
+                return requireListed(site, given);
             }
             return (given.isEmpty() ? adder.findNodes(site) : CompletableFuture.completedFuture(given))
                     .thenCompose(nodes -> sites.settle().thenCompose(settled -> {
@@ -30,8 +31,17 @@ public record SiteCommands(StoreClient store, SiteRegistry sites) {
                         }
                         return adder.check(site, nodes)
                                 .thenCompose(newcomer -> isDryRun ? Async.done() : admit(adder, newcomer, given));
-                    }));
+                    }))
+                    // A rival call may have added the site meanwhile, whose catalog does not answer yet.
+                    .exceptionallyCompose(failure -> Async.cause(failure) instanceof Unavailable
+                                    && store.charters().known().orElseThrow().has(site)
+                            ? requireListed(site, given)
+                            : CompletableFuture.failedFuture(failure));
         });
+    }
+
+    private CompletableFuture<Void> requireListed(String site, List<NodeRef> given) {
+        return store.directory().nodes().thenAccept(listed -> requireAmong(site, given, listed));
     }
 
     private CompletableFuture<Void> admit(SiteAdder adder, SiteAdder.Newcomer newcomer, List<NodeRef> given) {
