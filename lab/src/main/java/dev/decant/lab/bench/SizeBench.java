@@ -221,6 +221,10 @@ final class SizeBench implements Callable<Integer> {
         report.result(
                 "%s: %,d moves promoted after %.0f s and purged after %.0f; batch status took at most %.2f s; %s",
                 name, moving.size(), promoted, purged, slowest, meanwhile);
+        Testbed.sleep(setup.quiet());
+        Stats after = traffic.sample();
+        report.result("afterwards: %s", after);
+        meanwhile = meanwhile.plusFailuresOf(after);
         return new Moved(promoted, purged, slowest, meanwhile.millisAt(99), meanwhile.failed(), askAsOperators(client));
     }
 }

@@ -67,7 +67,7 @@ public interface Limits extends ProtocolLimits {
 
     /** While clients are busy, a small site begins a move of a small table this often. */
     default Duration betweenMoves() {
-        return Duration.ofMillis(20);
+        return Duration.ofMillis(17);
     }
 
     default long largeTableBytes() {
