@@ -16,6 +16,7 @@ final class Silences {
     private static final int PARTS = 50;
 
     private final Map<String, Duration> downFor = new HashMap<>();
+    private boolean isOutage;
 
     /** Gives the nodes that are to be replaced. */
     Set<String> note(SiteSurvey survey, Duration sinceLastLook, Duration replaceAfter) {
@@ -33,13 +34,19 @@ final class Silences {
                 .filter(holding::contains)
                 .toList();
         downFor.keySet().retainAll(new HashSet<>(down));
-        down.forEach(name ->
-                downFor.compute(name, (same, before) -> before == null ? Duration.ZERO : before.plus(sinceLastLook)));
-        if (down.size() > 1 && down.size() * PARTS > members.size()) {
-            // Or the last few to return from a long outage would be replaced at once.
-            downFor.clear();
+        boolean wasOutage = isOutage;
+        isOutage = down.size() > 1 && down.size() * PARTS > members.size();
+        if (isOutage || wasOutage) {
+            // Its time does not count, or the last few to return would be replaced at once. The time before it does: in
+            // a
+            // small site every reboot beside a dead node is an outage.
+            if (!isOutage) {
+                down.forEach(name -> downFor.putIfAbsent(name, Duration.ZERO));
+            }
             return Set.of();
         }
+        down.forEach(name ->
+                downFor.compute(name, (same, before) -> before == null ? Duration.ZERO : before.plus(sinceLastLook)));
         return downFor.entrySet().stream()
                 .filter(it -> it.getValue().compareTo(replaceAfter) >= 0)
                 .map(Map.Entry::getKey)

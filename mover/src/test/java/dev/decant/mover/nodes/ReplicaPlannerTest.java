@@ -192,6 +192,23 @@ class ReplicaPlannerTest {
     }
 
     @Test
+    void rebootsInASmallSiteDoNotKeepADeadNodeFromBeingReplaced() {
+        PaperSite site = ring(20, 3, 10);
+        Silences silences = new Silences();
+        site.silence(site.nodes().get(0));
+        silences.note(site.survey(), AFTER, AFTER);
+        assertThat(silences.note(site.survey(), AFTER.dividedBy(2), AFTER)).isEmpty();
+
+        site.silence(site.nodes().get(1));
+        assertThat(silences.note(site.survey(), AFTER, AFTER)).isEmpty();
+        site.joinWithout(site.nodes().get(1));
+        assertThat(silences.note(site.survey(), AFTER, AFTER)).isEmpty();
+
+        assertThat(silences.note(site.survey(), AFTER.dividedBy(4), AFTER)).isEmpty();
+        assertThat(silences.note(site.survey(), AFTER.dividedBy(4), AFTER)).containsExactly("n0");
+    }
+
+    @Test
     void aSiteOf1100NodesAnd2900GroupsGrowsAndLosesNodes() {
         PaperSite site = ring(1050, 30, 2900);
         site.addNodes(50, 30, 8 * TB, ARRIVING);
