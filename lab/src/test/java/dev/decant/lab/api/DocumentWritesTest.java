@@ -133,10 +133,18 @@ class DocumentWritesTest {
             }
         });
 
-        CompletableFuture<Version> written = one.write(TABLE, KEY, DOCUMENT, null, sent::isEmpty);
+        // A server that wakes meets the answers and their timeouts in any order, and only the answers lead to a repeat.
+        String failure = "";
+        for (int tries = 0; tries < 100 && !failure.contains("hung up"); tries++) {
+            sent.clear();
+            failure = world.await(one.write(TABLE, KEY, DOCUMENT, null, sent::isEmpty)
+                    .handle((version, thrown) -> String.valueOf(thrown)));
+            world.runFor(Duration.ofSeconds(10));
 
-        assertThatThrownBy(() -> world.await(written)).hasMessageContaining("hung up");
-        assertThat(sent).hasSize(1);
+            assertThat(failure).containsAnyOf("hung up", "timed out");
+            assertThat(sent).hasSize(1);
+        }
+        assertThat(failure).contains("hung up");
     }
 
     /** Both count up from a version that is ahead of their clock, so only their random tags told them apart. */
