@@ -133,7 +133,7 @@ class CommandLineIT {
     void aMoveCollectsInPlaceAndIsWatchedUntilItIsErased() {
         decant("table create leavers --placement hot --shards 1").exits(OK);
         decant("doc put leavers gone {}").exits(OK);
-        decant("doc delete leavers gone").exits(OK);
+        decant("doc delete leavers gone --yes").exits(OK);
         decant("move start leavers --collect 0s --dry-run").exits(OK);
         decant("move start leavers --collect 0s --retain 0s").exits(OK);
 

@@ -24,6 +24,10 @@ final class ScenarioJobs {
         if (scenarios.remove(Scenario.OVERLOAD)) {
             jobs.add(job(List.of(Scenario.OVERLOAD), Company.ALONE));
         }
+        // It searches every file of its nodes, and takes too long to follow another.
+        if (scenarios.remove(Scenario.ERASURE)) {
+            jobs.add(job(List.of(Scenario.ERASURE), Company.USUAL));
+        }
         for (ScenarioClusterShape layout : ScenarioClusterShape.values()) {
             List<Scenario> alike =
                     scenarios.stream().filter(each -> each.layout == layout).toList();
