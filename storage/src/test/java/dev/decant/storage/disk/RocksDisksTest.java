@@ -386,6 +386,21 @@ class RocksDisksTest {
     }
 
     @Test
+    void filesAreWrittenAgainOnlyOnceFillsHaveEnded() {
+        RocksDisk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 20_000)))));
+        long before = rowBytes(disk);
+        purge(disk, "a005000", "a015000");
+
+        disk.reclaimer().reclaim(() -> false, true);
+        assertThat(rowBytes(disk)).isGreaterThanOrEqualTo(before);
+        assertThat(disk.reclaimer().isBusy()).isTrue();
+
+        disk.reclaimer().reclaim(() -> false, false);
+        assertThat(rowBytes(disk)).isLessThan(before * 6 / 10);
+    }
+
+    @Test
     void aShortHoldThrowsNoCompactionAway() throws InterruptedException {
         RocksDisk disk = machine.open();
         await(disk.ingest(List.of(disk.stage(Rows.entries("a", 20_000)))));
