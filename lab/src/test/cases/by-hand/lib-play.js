@@ -1,5 +1,6 @@
 // Plays a storm: clients, moves and faults at once, and then the last checks.
-// MINUTES says how long. CALLS and FAULTS choose among those below and in lib-storm.js, with commas between them. With STEADY=1 no request may fail.
+// MINUTES says how long. CALLS and FAULTS choose among those below and in lib-storm.js, with commas between them. CALLS also takes `collect`.
+// With STEADY=1 no request may fail.
 'use strict';
 const {cluster, sleep, say, fresh, range, probe} = require('../lib');
 const {clock, chance, between, pick, same, tally, count, check, checkLogs, judge, sites, ask, insist, list, eventually, createTable} = require('./lib-record');
