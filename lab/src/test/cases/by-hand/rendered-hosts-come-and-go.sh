@@ -1,5 +1,6 @@
 # A rendered installation with TLS, whose hosts have names, swaps a storage host and gets a second site. The operator runs only
 # what `deploy render` and the manual say. The site is added with a PUT that has no body. Only Java resolves the names.
+# A stand-in for systemd-notify shows that the new site's nodes say "started" only once they vote.
 set -uo pipefail
 name=by-hand/rendered-hosts-come-and-go dir=$(mktemp -d -t case-rendered-hosts-XXXX) net=127.$((16 + RANDOM % 239)).$((RANDOM % 256))
 finish() {
@@ -61,12 +62,15 @@ must control 1 stop
 must reads east first '{"n":1}'
 
 render "$(site east 2..4 2; site west 5..7 5)"
-must control "5 6 7" start
+mkdir "$dir/bin" && printf '#!/bin/sh\necho "$@" >>"$NOTIFY_SOCKET"\n' | install /dev/stdin "$dir/bin/systemd-notify"
+PATH=$dir/bin:$PATH NOTIFY_SOCKET=$dir/started must control "5 6 7" start
 must soon ./$advice --dry-run
+must test ! -e "$dir/started"
 must curl -sS --fail-with-body --noproxy '*' -X PUT --resolve "db2.example:8080:$net.2" --cacert "$dir/rendered/secrets/ca.pem" \
   -H "Authorization: Bearer $(cat "$dir/rendered/secrets/token")" https://db2.example:8080/v1/sites/west
 must soon sites 'west +active'
 must ./$advice --wait
+must test "$(grep -cxe --ready "$dir/started")" = 3
 must soon reads west first '{"n":1}'
 must ./decant doc put t second '{"n":2}' --site west
 

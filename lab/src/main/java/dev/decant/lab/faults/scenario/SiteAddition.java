@@ -34,12 +34,15 @@ public final class SiteAddition {
     }
 
     public static void run(ScenarioRun run) {
+        SiteAddition addition = new SiteAddition(run);
+        addition.operator.addSite(SITE, List.of()).execute();
+        run.expect(addition.state().equals("joining"), "a site that was added before it ran is not listed as joining");
         run.cluster().startSite(SITE);
         List<Table> tables = IntStream.range(0, run.form().of(8, 60))
                 .mapToObj(it -> new Table("batched-" + it, "hot", 2, 100))
                 .toList();
         try (Load load = run.besides("batched", tables)) {
-            new SiteAddition(run).play(load);
+            addition.play(load);
             run.note("with the new site: " + run.expectKept(load));
         }
     }
