@@ -663,3 +663,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2080](2080-two-checks-restored-and-a-race-closed.md) A small fill that resumes, feeds that outlast a retired placement, and the race of separators.
 - [2040](2040-collecting-markers.md) Collecting markers, the late replica, and what an erasure has to rewrite.
 - [2000](2000-moves-are-paced-by-the-site.md) Moves are paced by the size of the site, and small pieces pass large ones.
+- [2060](2060-a-gone-node-is-passed-over-on-evidence.md) What shows that a removed node never voted, and three tighter checks.
+- [2061](2061-the-long-runs-of-nodes-and-sites.md) The long runs of nodes and sites, and a site that is added without a list of its nodes.
