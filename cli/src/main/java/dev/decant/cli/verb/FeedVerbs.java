@@ -3,8 +3,12 @@ package dev.decant.cli.verb;
 import dev.decant.cli.terminal.Columns;
 import dev.decant.client.Feeds;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +21,7 @@ import picocli.CommandLine.Parameters;
             decant feed delete search""")
 public final class FeedVerbs {
     private static final int PAGE = 1_000;
+    private static final int SEGMENTS_OF_A_BACKLOG = 8;
     private static final Duration WAIT = Duration.ofSeconds(20);
 
     @Command(description = "Create a feed of the writes from now on, in this site. Harmless to repeat.")
@@ -72,14 +77,44 @@ public final class FeedVerbs {
         do {
             some = feeds.changes(name, segment, segments, PAGE, follow ? WAIT : Duration.ZERO)
                     .execute();
-            if (!some.changes().isEmpty()) {
-                session.terminal()
-                        .print(some.changes().stream()
-                                .map(Feeds.Change::toEntry)
-                                .collect(Collectors.joining("\n")));
-                feeds.acknowledge(name, some).execute();
+            printAndAcknowledge(feeds, name, some, session);
+            if (segments == 1 && isBacklog(some)) {
+                readBacklog(feeds, name, session);
             }
         } while (follow || !some.caughtUp());
+    }
+
+    private static boolean isBacklog(Feeds.Changes some) {
+        return some.changes().size() > PAGE / 2;
+    }
+
+    /** A segment's next page comes only once the last is acknowledged, so alone it would have the cluster and this process work in turns. */
+    private static void readBacklog(Feeds feeds, String name, CommandSession session) {
+        List<CompletableFuture<Void>> readers = IntStream.range(0, SEGMENTS_OF_A_BACKLOG)
+                .mapToObj(segment -> CompletableFuture.runAsync(
+                        () -> {
+                            Feeds.Changes some;
+                            do {
+                                some = feeds.changes(name, segment, SEGMENTS_OF_A_BACKLOG, PAGE, Duration.ZERO)
+                                        .execute();
+                                printAndAcknowledge(feeds, name, some, session);
+                            } while (isBacklog(some));
+                        },
+                        reader -> new Thread(reader, "feed").start()))
+                .toList();
+        try {
+            CompletableFuture.allOf(readers.toArray(CompletableFuture[]::new)).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static void printAndAcknowledge(Feeds feeds, String name, Feeds.Changes some, CommandSession session) {
+        if (!some.changes().isEmpty()) {
+            session.terminal()
+                    .print(some.changes().stream().map(Feeds.Change::toEntry).collect(Collectors.joining("\n")));
+            feeds.acknowledge(name, some).execute();
+        }
     }
 
     @Command(description = "Delete a feed, and forget how far it has been read.")
