@@ -665,3 +665,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2000](2000-moves-are-paced-by-the-site.md) Moves are paced by the size of the site, and small pieces pass large ones.
 - [2060](2060-a-gone-node-is-passed-over-on-evidence.md) What shows that a removed node never voted, and three tighter checks.
 - [2061](2061-the-long-runs-of-nodes-and-sites.md) The long runs of nodes and sites, and a site that is added without a list of its nodes.
+- [2020](2020-a-saturated-server.md) A saturated server starved new connections; a backlog beside clients; a killed node.
+- [2021](2021-idle-nodes-feeds-and-plain-requests.md) Idle nodes, a feed's consumer, plain requests after the newer calls, and more data than cache.
