@@ -215,18 +215,22 @@ async function bulk(run) {
 async function openFeeds(run) {
   const checks = await Promise.all(sites().map(async site => {
     const path = `/v1/feeds/${run.name}`, index = new Map(), segments = pick([1, 2, 3]);
-    let on = true;
+    const caughtUp = new Set();
+    let on = true, agreedAt = Infinity;
+    // At their own slow pace the consumers would need longer for the bulk rows than the last check waits.
+    const hurries = () => clock() > agreedAt;
     const made = await insist(() => ask(site, 'PUT', path, {tablePrefix: run.name}));
     if (made.status !== 200) throw new Error(`the feed was refused: ${made.text}`);
     const consumers = range(segments).map(async segment => {
-      for (const acks = []; on; await sleep(0.3)) {
-        const page = await ask(site, 'GET', `${path}/changes${query({segment, segments, limit: pick([7, 100, 1000]), wait: '2s'})}`);
+      for (const acks = []; on; await sleep(hurries() ? 0.02 : 0.3)) {
+        const page = await ask(site, 'GET', `${path}/changes${query({segment, segments, limit: hurries() ? 1000 : pick([7, 100, 1000]), wait: '2s'})}`);
         if (!isDefinite(page) || !check('a feed is not refused', page.status === 200, page) || chance(0.15)) continue;
         for (const change of page.json.changes) {
           const id = `${change.table} ${change.key}`;
           count('changes');
           if (!(index.get(id)?.version > change.version)) index.set(id, change);
         }
+        if (page.json.caughtUp && page.t0 > agreedAt) caughtUp.add(segment);
         acks.push(page.json.ack);
         for (const ack of [page.json.ack, ...chance(0.1) ? [pick(acks)] : []]) {
           const answer = await ask(site, 'POST', `${path}/acks`, {ack});
@@ -236,7 +240,13 @@ async function openFeeds(run) {
     });
     return async states => {
       const missed = () => [...states].filter(([id, {doc, version}]) => doc ? !(index.get(id)?.version === version && same(index.get(id).doc, doc)) : !index.get(id)?.deleted);
-      await eventually('a feed misses no change', 120, () => !missed().length, () => [site, missed().length, missed().slice(0, 5).map(([id, state]) => [id, state.version, index.get(id)?.version])]);
+      const hasAll = () => {
+        const left = missed(), own = left.filter(([id]) => id.includes(site));
+        if (caughtUp.size === segments) check('a feed that has caught up has all writes of its site', !own.length, site, own.slice(0, 5).map(([id]) => id));
+        return !left.length;
+      };
+      agreedAt = clock();
+      await eventually('a feed misses no change', 120, hasAll, () => [site, missed().length, missed().slice(0, 5).map(([id, state]) => [id, state.version, index.get(id)?.version])]);
       on = false;
       await Promise.all(consumers);
       await ask(site, 'DELETE', path);
