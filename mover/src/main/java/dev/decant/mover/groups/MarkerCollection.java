@@ -183,6 +183,9 @@ final class MarkerCollection {
     private CompletableFuture<List<Answer<MarkReader.Mark>>> cover(
             String site, Shard shard, LogVector vector, BooleanSupplier wanted) {
         Errands.requireWanted(wanted);
+        if (!settings.sites().contains(site)) {
+            throw new Unavailable("the baseline to be taken again, without the retired site " + site);
+        }
         return replicas.marks()
                 .covering(site, shard, vector, replicas.store().limits().callTimeout())
                 .exceptionallyCompose(failure -> replicas.marks()
