@@ -72,6 +72,22 @@ class MarkerFloorTest {
     }
 
     @Test
+    void anErasureNamesTheEarlierMoveWhoseCopyItWaitsFor() {
+        MoveRequest retaining = new MoveRequest(
+                Optional.empty(), Optional.of(2), Order.Terms.retaining(Duration.ofDays(1)), Optional.empty());
+        String earlier =
+                ask(role -> role.moves().start(TABLE, retaining, "test")).id();
+        world.runFor(AGE);
+        MoveStatus collection = move(2, Optional.of(AGE));
+        assertThat(collection.waitingFor().orElseThrow()).contains("decant move expire t " + earlier);
+
+        ask(role -> role.moves().expire("t", earlier));
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(keysAfter(ask(role -> role.moves().status("t", collection.id()))))
+                .doesNotContain(OLD);
+    }
+
+    @Test
     void theFloorOutlastsThePruningOfItsOrder() {
         move(1, Optional.of(AGE));
         move(2, Optional.empty());

@@ -81,10 +81,10 @@ final class StatusReporter {
                 ? checkpoints.prefillOf(move.order().moveId()).exceptionally(failure -> Prefill.NONE)
                 : CompletableFuture.completedFuture(Prefill.NONE);
         return noted.thenCombine(copying, (obstacles, passes) -> ofMove(facts, move, obstacles, passes))
-                .thenCompose(this::withErasure);
+                .thenCompose(status -> withErasure(facts, status));
     }
 
-    private CompletableFuture<MoveStatus> withErasure(MoveStatus move) {
+    private CompletableFuture<MoveStatus> withErasure(TableFacts facts, MoveStatus move) {
         if (!move.order().collects() || !move.step().isAtLeast(Step.PROMOTED)) {
             return CompletableFuture.completedFuture(move);
         }
@@ -92,9 +92,18 @@ final class StatusReporter {
                 .read()
                 .thenApply(board -> move.with(
                         move.step() == Step.PURGED || board.isErasing()
-                                ? board.obstacle(settings.sites())
+                                ? earlierRetention(facts, move).or(() -> board.obstacle(settings.sites()))
                                 : move.waitingFor(),
                         board.has(CollectionBoard.Stage.ERASED)));
+    }
+
+    private Optional<String> earlierRetention(TableFacts facts, MoveStatus move) {
+        return facts.incarnationOf(move.order().rank()).stream()
+                .flatMap(it -> it.stillRetained(settings.sites()).stream())
+                .filter(it -> move.order().rank().isAboveMakerOf(it.storage()))
+                .findFirst()
+                .map(it -> "the retention of the earlier copy %s to end, or `decant move expire %s %s`"
+                        .formatted(it.storage(), facts.table(), it.by().moveId()));
     }
 
     /** From the facts alone. */
