@@ -23,6 +23,7 @@ final class ShardSizes {
 
     private final Core core;
     private final Map<Shard, Measured> known = new HashMap<>();
+    private int knownWhenPruned;
 
     ShardSizes(Core core) {
         this.core = core;
@@ -36,6 +37,10 @@ final class ShardSizes {
 
     /** One short piece of work after another, so that streams find the workers free. */
     CompletableFuture<List<Long>> of(List<Shard> shards) {
+        if (known.size() > knownWhenPruned + knownWhenPruned / 4) {
+            known.keySet().removeIf(it -> core.state().shard(it).state() == ShardState.PURGED);
+            knownWhenPruned = known.size();
+        }
         Map<Shard, Long> sizes = new HashMap<>();
         List<Stage> due = new ArrayList<>();
         for (Shard shard : shards) {
