@@ -33,4 +33,18 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- The other tests play whole clusters, and together take minutes. -Pall runs them, and so does -Dtest. -->
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <includes>
+            <include>SeedsTest,StoriesTest,AssumptionsTest,HistoryTest,MachineTest,SimulatedPortsTest,StoreWorldTest</include>
+          </includes>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -81,6 +81,7 @@ final class JavaJobs {
                         System.getProperty("maven.home") + "/bin/mvn",
                         "--batch-mode",
                         "--no-transfer-progress",
+                        "--threads=1",
                         "-Dmaven.repo.local=" + System.getProperty("localRepository"),
                         "-Dquick",
                         "-Pbuilt",
