@@ -37,7 +37,9 @@
     <!-- The first tier of tests: one real cluster from start to finish, and none that is tagged as slow. -->
     <tests.onClusters>**/ReleaseIT.java</tests.onClusters>
     <tests.excludedTags>slow</tests.excludedTags>
-    <argLine/>
+    <!-- Most tests end before the optimising compiler could pay for itself. -->
+    <tests.compiler>-XX:TieredStopAtLevel=1</tests.compiler>
+    <argLine>${tests.compiler}</argLine>
 
     <archunit.version>1.4.2</archunit.version>
     <driver.version>4.19.4</driver.version>

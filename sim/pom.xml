@@ -12,6 +12,10 @@
   <artifactId>decant-sim</artifactId>
   <description>The deterministic simulator.</description>
 
+  <properties>
+    <tests.compiler/>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>

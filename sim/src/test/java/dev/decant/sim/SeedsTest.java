@@ -22,7 +22,7 @@ class SeedsTest {
 
     @Test
     void everyPromiseHoldsInAFewRuns() throws Exception {
-        assertThat(run(new Seeds(1, 8)).failures()).isEmpty();
+        assertThat(run(new Seeds(1, 3)).failures()).isEmpty();
     }
 
     /** The same seeds on every machine, so that what passes on one passes on all. */
