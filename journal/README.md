@@ -667,3 +667,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2061](2061-the-long-runs-of-nodes-and-sites.md) The long runs of nodes and sites, and a site that is added without a list of its nodes.
 - [2020](2020-a-saturated-server.md) A saturated server starved new connections; a backlog beside clients; a killed node.
 - [2021](2021-idle-nodes-feeds-and-plain-requests.md) Idle nodes, a feed's consumer, plain requests after the newer calls, and more data than cache.
+- [2120](2120-size-on-one-machine.md) Many nodes, 70,000 tables, half a year of moves, a node with 30 GB, and the build on two cores.
