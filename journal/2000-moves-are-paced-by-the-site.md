@@ -56,3 +56,17 @@ At 60 MB/s the one disk would write 720 MB/s, before compression, and read it ag
 | --- | --- |
 | Pauses of 4 ms as the collector's goal, with a hedge after 3 ms | Reads' p99 during the move was 7.7 ms, against 8.0 and 8.4. A wrong guess: a node had paused for at most 28 ms in all, in 22 s |
 | Letting the mover skip a carry by the marks alone | Not built. It is a new rule of safety, and saves nothing where each shard has other nodes |
+
+## The last runs
+
+`lab bench move --megabytes 500 --rate 2000 --warm-up 20 --quiet 8` on 32 cores, in turns. No request failed, and every answer was right.
+A fresh machine's first run was always its slowest, and here that was 321ddb68's. So the gain is nearer a fifth than the medians' 30%. The quiet p99 of writes was often twice as high before the move as after it, which flatters their ratios.
+
+| | 321ddb68 | 7fc7851f |
+| --- | --- | --- |
+| MB/s | 19.8, 23.8, 27.9 | 31.0, 30.8, 32.8 |
+| µs a row | 475, 443, 404 | 375, 382, 364 |
+| p99 of reads during the move, ms | 8.7, 9.2, 8.2 | 9.1, 8.4, 10.4 |
+| that of writes | 14.3, 15.0, 12.9 | 15.7, 14.0, 19.5 |
+| p99 ratio of reads | 1.80, 2.04, 1.79 | 2.13, 1.88, 2.10 |
+| that of writes | 1.38, 2.17, 1.59 | 1.59, 1.31, 1.35 |
