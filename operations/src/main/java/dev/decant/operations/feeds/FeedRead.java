@@ -15,12 +15,14 @@ import dev.decant.store.quorum.GroupLogs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,13 @@ final class FeedRead {
     /** It then asks whether it is still wanted. */
     private static final Duration LONGEST_SLEEP = Duration.ofSeconds(1);
 
-    record Parts(ProtocolLoop loop, GroupLogs logs, ChangeReader changes, FeedStore store, ConcurrencyLimiter turns) {}
+    record Parts(
+            ProtocolLoop loop,
+            GroupLogs logs,
+            ChangeReader changes,
+            FeedStore store,
+            ConcurrencyLimiter turns,
+            LongFunction<CompletableFuture<Boolean>> isUnused) {}
 
     private static final class Cursor {
         final FeedPosition stored;
@@ -98,7 +106,8 @@ final class FeedRead {
                                 && isWanted.getAsBoolean(),
                         this::step)
                 .thenCompose(ended -> savePassedOver())
-                .thenCompose(saved -> answer());
+                .thenCompose(saved -> passOverUnused())
+                .thenCompose(passed -> answer());
     }
 
     private long nanosLeft() {
@@ -228,6 +237,20 @@ final class FeedRead {
     private CompletableFuture<Void> savePassedOver() {
         return Async.bestEffort(parts.store.save(
                 ackOf(it -> !it.hasChanges && !it.stored.vector().covers(it.position.vector()))));
+    }
+
+    /** It stops at the first group that is in use, as one failure is enough to fail an empty answer. */
+    private CompletableFuture<Void> passOverUnused() {
+        Iterator<Cursor> failed =
+                cursors.stream().filter(it -> it.failure != null).toList().iterator();
+        boolean[] goesOn = {gathered.isEmpty()};
+        return Async.repeatWhile(() -> goesOn[0] && failed.hasNext(), () -> {
+            Cursor cursor = failed.next();
+            return parts.isUnused.apply(cursor.stored.group()).thenAccept(isUnused -> {
+                goesOn[0] = isUnused;
+                cursor.failure = isUnused ? null : cursor.failure;
+            });
+        });
     }
 
     private CompletableFuture<FeedPage> answer() {

@@ -2,6 +2,7 @@ package dev.decant.operations.feeds;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.groups.Departures;
@@ -14,6 +15,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
@@ -111,8 +113,29 @@ public final class Feeds {
                         .thenCompose(groups -> Async.forEach(
                                 groups,
                                 GROUPS_AT_ONCE,
-                                group -> present(group, ends.get(group)).thenAccept(positions::add))))
+                                group -> presentOrFirst(group, ends.get(group)).thenAccept(positions::add))))
                 .thenApply(asked -> positions);
+    }
+
+    private CompletableFuture<FeedPosition> presentOrFirst(long group, LogEnds.@Nullable End end) {
+        return present(group, end)
+                .exceptionallyCompose(failure -> isUnused(group)
+                        .thenCompose(isUnused ->
+                                isUnused ? completedFuture(FeedPosition.first(group)) : failedFuture(failure)));
+    }
+
+    /** A group whose founding has failed may never vote. It has had no write unless some site has offered it. False if in doubt. */
+    private CompletableFuture<Boolean> isUnused(long id) {
+        return isOffered(client.metadata()::read, id)
+                .thenCompose(isHere -> isHere ? completedFuture(true) : isOffered(client.metadata()::settle, id))
+                .handle((isOffered, failure) -> failure == null && !isOffered);
+    }
+
+    private CompletableFuture<Boolean> isOffered(MetadataReads.Source source, long id) {
+        return client.directory()
+                .group(id)
+                .thenCompose(group -> client.directory().groupIdsFor(source, group.placement()))
+                .thenApply(offered -> offered.contains(id));
     }
 
     private CompletableFuture<FeedPosition> present(long group, LogEnds.@Nullable End end) {
@@ -197,7 +220,10 @@ public final class Feeds {
                 .thenCompose(all -> store.positions(feed.id(), query.scope(), query.shareOf(all)))
                 .thenCompose(positions -> ends.thenCompose(known -> unfinished(feed, query.scope(), positions, known)))
                 .thenCompose(positions -> new FeedRead(
-                                new FeedRead.Parts(loop, logs, changes, store, turns), feed, query, positions)
+                                new FeedRead.Parts(loop, logs, changes, store, turns, this::isUnused),
+                                feed,
+                                query,
+                                positions)
                         .run(isWanted));
     }
 
