@@ -8,6 +8,7 @@ Each ran once, on four cores, which is half of what the long form asks for. So t
 | `new-machines` | 0 of 12,435 | On 321ddb68 |
 | `given-up-node` | 0 of 3,580 | On 321ddb68 |
 | `lost-rack` | 0 of 17,648 | Six replicas were rebuilt 99 s after their machine fell silent, with `replaceAfter` at 30 s. The movers were killed on the way, and a new one counts afresh |
+| `rebalance` | 0 of 21,051 | Seven disks ended within 13% of even, and the second plan was empty |
 | `add-site` | 0 of 25,930 | A fifth site joined during a batch of 60 moves |
 | `some-sites` | 0 of 8,015 on the way to two sites and back | Later 48 lost their connections as servers were killed, and 16 failed in the cut |
 
