@@ -7,7 +7,7 @@ import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
 import org.junit.jupiter.api.Test;
 
-/** The faults that docs/guarantees.md assumes away. No fix is known, so each is expected to fail. */
+/** The faults that docs/guarantees.md assumes away, or lists as known. Each is expected to fail. */
 class AssumptionsTest {
     private static final String BEFORE = """
             deploy east
@@ -53,6 +53,23 @@ class AssumptionsTest {
         assertThat(told).as("the old copy gives the write back").doesNotContain(Story.BROKEN);
 
         assumeFalse(told.contains("get k\n  not found"), "expected to fail: some look is the last before the switch");
+    }
+
+    @Test
+    void aGroupServesThoughANeighbourDiesWhileASuccessorJoins() {
+        String told = tell(BEFORE + """
+                put k 1
+                wire east-hot4 east-hot3 announce refused
+                node east-hot1 replace
+                wait 20s
+                node east-hot3 kill
+                unwire
+                wait 30s
+                get k
+                """);
+        assertThat(told).doesNotContain(Story.BROKEN);
+
+        assumeFalse(told.contains("get k\n  failed"), "expected to fail: a join that has begun needs both neighbours");
     }
 
     private static String tell(String story) {
