@@ -16,6 +16,7 @@ public final class SimulatedNode {
     private final int site;
     private final Drive drive;
     private Machine machine;
+    private SimulatedWorkers workers;
     private StoreNode node;
     private @Nullable Machine stopping;
     private long skewNanos;
@@ -44,6 +45,10 @@ public final class SimulatedNode {
 
     public Machine machine() {
         return machine;
+    }
+
+    SimulatedWorkers workers() {
+        return workers;
     }
 
     public StoreNode node() {
@@ -154,7 +159,7 @@ public final class SimulatedNode {
     private void boot() {
         machine = new Machine(self.name(), site, store.timeline(), store.random(), store.trace());
         machine.clocks().stepWall(skewNanos);
-        SimulatedWorkers workers = new SimulatedWorkers(store, machine);
+        workers = new SimulatedWorkers(store, machine);
         node = new StoreNode(
                 new NodePorts(
                         machine,

@@ -10,6 +10,7 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -169,6 +170,23 @@ class GroupMovesTest {
         full.drive().setCrowded(false);
         store.await(move, Step.PURGED);
         store.end();
+    }
+
+    @Test
+    void anUrgentCopyDoesNotWaitBehindAPacedLoadOfItsShard() {
+        store.create("t", "hot", 1);
+        store.put("east", "t", "k", "1");
+        store.world().runFor(ofSeconds(5));
+        List<SimulatedNode> nodes = store.world().nodes().nodesOf("cold", 0);
+        nodes.get(2)
+                .workers()
+                .follow(new BackgroundPolicy(0, 0, 1, ofMinutes(60).toMillis()));
+        store.await(store.move("t", "cold", 1), Step.PROMOTED);
+
+        nodes.get(0).die();
+        store.world().runFor(ofSeconds(20));
+
+        assertThat(store.get("east", "t", "k")).contains("1");
     }
 
     @Test

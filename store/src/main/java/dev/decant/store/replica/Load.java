@@ -43,14 +43,16 @@ final class Load {
     private record Built(List<Staged> staged, List<Piece> rest) {}
 
     private final Core core;
+    private final LoadPace workers;
     private final Rivals rivals;
     private final Optional<WorkPriority> pace;
     private final Map<Shard, List<Row>> rows = new LinkedHashMap<>();
 
     private final List<Piece> singles = new ArrayList<>();
 
-    Load(Core core, List<Rivals> watching, List<Piece> pieces, Optional<WorkPriority> pace) {
+    Load(Core core, LoadPace workers, List<Rivals> watching, List<Piece> pieces, Optional<WorkPriority> pace) {
         this.core = core;
+        this.workers = workers;
         this.pace = pace;
         pieces.stream()
                 .filter(it -> !it.rows().isEmpty())
@@ -130,7 +132,7 @@ final class Load {
     }
 
     private <T> CompletableFuture<T> work(Supplier<T> work) {
-        return Async.call(() -> core.workers().at(pace, work));
+        return Async.call(() -> workers.at(pace, work));
     }
 
     /** Gives those that must be built again. */

@@ -30,6 +30,7 @@ final class Loader {
     }
 
     private final Core core;
+    private final LoadPace workers;
     private final Map<Optional<WorkPriority>, Line> lines = new LinkedHashMap<>();
     private final List<Rivals> watching = new ArrayList<>();
     /** When each shard that is being filled last got rows. */
@@ -37,6 +38,7 @@ final class Loader {
 
     Loader(Core core) {
         this.core = core;
+        this.workers = new LoadPace(core.workers());
     }
 
     private Line lineWithRoom(Optional<WorkPriority> pace) {
@@ -53,7 +55,7 @@ final class Loader {
         Line line = lineWithRoom(pace);
         line.parcelBytes += parcel.bytes();
         lastLoaded.put(shard, core.nanos());
-        return Async.call(new ParcelLoad(core, watching, shard, parcel, pace)::run)
+        return Async.call(new ParcelLoad(core, workers, watching, shard, parcel, pace)::run)
                 .whenComplete((left, failure) -> line.parcelBytes -= parcel.bytes())
                 .thenCompose(left -> left.isEmpty() ? Async.done() : load(List.of(new Piece(shard, left)), pace));
     }
@@ -71,6 +73,10 @@ final class Loader {
         line.bytes += bytes;
         start(line, pace);
         return request.done;
+    }
+
+    void hurryUntil(CompletableFuture<?> end) {
+        workers.hurryUntil(end);
     }
 
     boolean hasLoadedWithin(Shard shard, Duration time) {
@@ -97,7 +103,7 @@ final class Loader {
             line.running++;
             List<Piece> pieces =
                     gathered.stream().flatMap(it -> it.pieces.stream()).toList();
-            CompletableFuture<Void> loaded = Async.call(() -> new Load(core, watching, pieces, pace).run());
+            CompletableFuture<Void> loaded = Async.call(() -> new Load(core, workers, watching, pieces, pace).run());
             gathered.forEach(it -> Futures.relay(loaded, it.done));
             loaded.whenComplete((ignored, failure) -> {
                 line.running--;

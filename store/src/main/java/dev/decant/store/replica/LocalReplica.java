@@ -90,6 +90,9 @@ public interface LocalReplica {
     /** The same for rows that are files already. */
     CompletableFuture<Void> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace);
 
+    /** Until then, loads wait neither for the budget nor for a hold. */
+    void hurryLoadsUntil(CompletableFuture<?> end);
+
     FileImages images();
 
     Traces traces();

@@ -17,13 +17,21 @@ import java.util.concurrent.CompletableFuture;
 /** Ingests a parcel as it is, if the replica has no row in its span and none is on its way. */
 final class ParcelLoad {
     private final Core core;
+    private final LoadPace workers;
     private final Rivals rivals;
     private final Shard shard;
     private final Parcel parcel;
     private final Optional<WorkPriority> pace;
 
-    ParcelLoad(Core core, List<Rivals> watching, Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
+    ParcelLoad(
+            Core core,
+            LoadPace workers,
+            List<Rivals> watching,
+            Shard shard,
+            Parcel parcel,
+            Optional<WorkPriority> pace) {
         this.core = core;
+        this.workers = workers;
         this.rivals = new Rivals(core, watching, Map.of(shard, parcel.span()));
         this.shard = shard;
         this.parcel = parcel;
@@ -48,8 +56,7 @@ final class ParcelLoad {
                         return CompletableFuture.completedFuture(List.of());
                     }
                     core.record(Event.FILE_BUILT_AGAIN, "");
-                    return core.workers()
-                            .at(pace, () -> parcel.unpack(core.disk().images()));
+                    return workers.at(pace, () -> parcel.unpack(core.disk().images()));
                 });
     }
 
@@ -60,8 +67,7 @@ final class ParcelLoad {
     }
 
     private CompletableFuture<Boolean> stageAndIngest() {
-        return core.workers()
-                .at(pace, () -> parcel.stage(shard, core.disk().images()))
+        return workers.at(pace, () -> parcel.stage(shard, core.disk().images()))
                 .thenCompose(files -> core.queue()
                         .betweenSyncs(() -> ingest(files))
                         .whenComplete((isIngested, failure) -> {

@@ -252,6 +252,11 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public void hurryLoadsUntil(CompletableFuture<?> end) {
+        loader.hurryUntil(end);
+    }
+
+    @Override
     public Traces traces() {
         return new Traces(core, trimmer);
     }

@@ -134,6 +134,10 @@ final class PieceReceiver {
             return CompletableFuture.completedFuture(Outcome.DONE);
         }
         Verified soFar = verified.computeIfAbsent(shard, first -> new Verified());
+        // A join or a client waits for this, and a move's load of the same shard may be waiting for the budget.
+        if (verify.pace().isEmpty()) {
+            run.hurryLoadsUntil(soFar.loadsEnded());
+        }
         return soFar.loadsEnded()
                 .thenCompose(loaded -> bench.read(
                         paceOf(verify), snapshot -> Pages.differing(snapshot, shard, verify.span(), verify.leaves())))
