@@ -70,3 +70,9 @@ A fresh machine's first run was always its slowest, and here that was 321ddb68's
 | that of writes | 14.3, 15.0, 12.9 | 15.7, 14.0, 19.5 |
 | p99 ratio of reads | 1.80, 2.04, 1.79 | 2.13, 1.88, 2.10 |
 | that of writes | 1.38, 2.17, 1.59 | 1.59, 1.31, 1.35 |
+
+5,000 small moves among 70,000 tables, in one site at 2,000 requests a second. *Stolen* is how long the machine's cores waited for the host's.
+
+| stolen, s | seconds to the purge | p99 of reads / writes before, ms | during | after |
+| --- | --- | --- | --- | --- |
+| 770 | 118 | 5.2 / 9.2 | 405 / 572 | 18.3 / 34.9 |
