@@ -661,6 +661,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1963](1963-what-reviews-and-whole-runs-found.md) What reviews and whole runs found, and what is still open.
 - [2160](2160-a-thousand-machines.md) A thousand machines, and the cell beside them.
 - [2080](2080-two-checks-restored-and-a-race-closed.md) A small fill that resumes, feeds that outlast a retired placement, and the race of separators.
+- [2081](2081-sweeps-of-new-seeds.md) Sweeps of new seeds, and what failed in each.
 - [2040](2040-collecting-markers.md) Collecting markers, the late replica, and what an erasure has to rewrite.
 - [2000](2000-moves-are-paced-by-the-site.md) Moves are paced by the size of the site, and small pieces pass large ones.
 - [2060](2060-a-gone-node-is-passed-over-on-evidence.md) What shows that a removed node never voted, and three tighter checks.
