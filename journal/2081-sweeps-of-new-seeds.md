@@ -1,6 +1,6 @@
 # Sweeps of new seeds
 
-**Problem.** 10,000 new seeds should pass, and about 1 in 500 failed (1963). **That target is not shown:** 5772 new seeds ended, on nine commits, in what time other work left of the cores. Those still running when a sweep was stopped are not counted, and they tend to be the long ones.
+**Problem.** 10,000 new seeds should pass, and about 1 in 500 failed (1963). **That target is not shown:** 5772 new seeds ended, on ten commits, in what time other work left of the cores. Those still running when a sweep was stopped are not counted, and they tend to be the long ones.
 
 | commit | seeds | failed | causes |
 | --- | --- | --- | --- |
