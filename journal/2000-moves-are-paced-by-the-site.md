@@ -76,3 +76,6 @@ A fresh machine's first run was always its slowest, and here that was 321ddb68's
 | stolen, s | seconds to the purge | p99 of reads / writes before, ms | during | after |
 | --- | --- | --- | --- | --- |
 | 770 | 118 | 5.2 / 9.2 | 405 / 572 | 18.3 / 34.9 |
+| 84 | 109 | 10.0 / 16.0 | 16.4 / 28.2 | 16.2 / 36.9 |
+
+Still open: in both runs the median read took 2.3 to 2.4 ms in the 10 to 15 s after the batch, against 0.7 to 0.9 before it. The cause was not found. The reclaiming that waits for the fills is one suspect.
