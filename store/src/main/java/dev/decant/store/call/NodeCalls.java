@@ -117,5 +117,5 @@ public final class NodeCalls {
             @Tag(2) String waitingFor,
             @Tag(3) boolean hasFailed,
             @Tag(4) long bytes,
-            @Tag(5) List<Integer> unmet) {}
+            @Tag(64) List<Integer> unmet) {}
 }

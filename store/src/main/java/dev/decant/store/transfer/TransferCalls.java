@@ -216,7 +216,7 @@ public final class TransferCalls {
             @Tag(6) Optional<WorkPriority> pace,
             @Tag(20) Key from,
             @Tag(21) Key to,
-            @Tag(22) long bytes) {
+            @Tag(70) long bytes) {
         KeySpan span() {
             return new KeySpan(from, to);
         }
