@@ -1,11 +1,11 @@
 # 2100. The long scenarios on five cores
 
-Every long form was to run again, and both soaks at their full size. **Only nine scenarios got to a pass, and no soak did.** No run that was checked had a wrong answer. Limits, timings, workloads and the seed are unchanged.
+Every long form was to run again, and both soaks at their full size. **Only 14 scenarios got to a pass, and no soak did.** No run that was checked had a wrong answer. Limits, timings, workloads and the seed are unchanged.
 The scenarios of machines and new sites are not counted here.
 
 ## A wrong guess: that scenarios mostly wait
 
-Their operators order a move as soon as the last has ended. One cluster of 28 processes took 4.75 cores and 20 GB by itself. Three ran on five cores at first, and their threads waited 15 s for a core for each second that they ran. From the second verdict on there was one lane.
+Their operators order a move as soon as the last has ended. One cluster of 28 processes took 4.75 cores and 20 GB by itself. Three ran on five cores at first, and their threads waited 15 s for a core for each second that they ran. From the second verdict on there was one lane, and for the last nine minutes three, on five to seven cores each.
 
 ## The runs
 
@@ -20,6 +20,8 @@ Their operators order a move as soon as the last has ended. One cluster of 28 pr
 | `rebalance` | the same | passed |
 | `woken-mover`, `dead-destination`, `full-destination` | 7fc7851f | passed |
 | `lag`, `rolling-restart` | 321ddb68, 7fc7851f | stopped as they began, to free memory and cores |
+| `rolling-restart`, `clocks`, `flapping`, `paused-node`, `empty-disk` | bb2c54c5 | passed |
+| `stranded`, `lag`, `old-disk` | bb2c54c5 | stopped for time, with no verdict |
 
 The others last ran as [1641](1641-the-scenarios-runs.md) says.
 

@@ -669,6 +669,6 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2020](2020-a-saturated-server.md) A saturated server starved new connections; a backlog beside clients; a killed node.
 - [2021](2021-idle-nodes-feeds-and-plain-requests.md) Idle nodes, a feed's consumer, plain requests after the newer calls, and more data than cache.
 - [2120](2120-size-on-one-machine.md) Many nodes, 70,000 tables, half a year of moves, a node with 30 GB, and the build on two cores.
-- [2100](2100-the-long-scenarios-on-five-cores.md) Nine long scenarios and no soak, and a restart from the first release of format 3.
+- [2100](2100-the-long-scenarios-on-five-cores.md) Fourteen long scenarios and no soak, and a restart from the first release of format 3.
 - [2101](2101-what-slowed-a-return.md) The scrubber and a move's paced loads slowed a rebooted node.
 - [2140](2140-the-last-check.md) The last check: large fills, TLS, racks and collecting from outside, and a second opinion on changed tests.
