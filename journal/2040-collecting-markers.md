@@ -32,6 +32,17 @@ Its Java builder lacks the two options that begin a new MANIFEST, so they are se
 
 After those fixes, 273 seeds in which every run collects erased 1,120 moves. In 7 more a site found old markers that had been kept; their causes were not traced. One seed failed for another reason: an operator could not reopen the lost shard of a table that was not promoted yet. That is mended.
 
+## Broken on purpose
+
+The history checker needs no rule of its own for this: a deletion is a floor for later reads, whether or not its marker is still stored.
+But in the scenario `erasure` only the busy table was recorded, where few keys stay deleted. The other table now has 24 recorded documents too, which are deleted while a node is dead.
+
+| one short run each | result |
+| --- | --- |
+| Nothing broken | Passed |
+| A late replica carries old keys | Failed once the damaged disk was put back. The checker found 48 reads of deleted documents among the new record's 192, and 9 among the busy tables' 44,025, as `STALE_READ` and `READ_WENT_BACK` |
+| A node says that it has erased, and rewrites no file | Failed at the search of the files, and was then stopped. No client can see this fault, so no history can show it |
+
 ## The cost
 
 `KEYS=N lab/src/test/cases/run by-hand/time-a-collection`: two sites of three nodes on three cores of a busy machine, with no traffic. Half of the keys are deleted, and the others have 400 bytes. Plain and collecting moves took turns.

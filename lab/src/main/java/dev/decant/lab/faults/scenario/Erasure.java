@@ -7,9 +7,12 @@ import dev.decant.lab.faults.DataFolderFaults;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.history.Table;
+import dev.decant.lab.history.Verb;
+import dev.decant.lab.load.Client;
 import dev.decant.lab.load.HttpAnswer;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Move;
+import dev.decant.lab.load.Op;
 import dev.decant.lab.load.SiteConnections;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * Two tables collect their markers while a node is dead, movers are killed and a site is cut off. One is busy, and its clients' record is held to
- * the promises. The other has keys and documents that are searched for in the nodes' files.
+ * the promises. The other has keys and documents that are searched for in the nodes' files, and recorded ones that are deleted for good.
  */
 public final class Erasure {
     private static final String TABLE = "erasure-secrets";
@@ -46,9 +49,13 @@ public final class Erasure {
     }
 
     public static void run(ScenarioRun run) {
-        try (Load load = run.besides("secrets", List.of(new Table(TABLE, "cold", 4, 1)))) {
+        try (Load load = run.besides("secrets", List.of(new Table(TABLE, "cold", 4, KEYS)))) {
             load.createTables();
-            new Erasure(run, load).play();
+            try {
+                new Erasure(run, load).play();
+            } finally {
+                run.note("the deleted documents: " + run.expectKept(load));
+            }
         }
     }
 
@@ -56,6 +63,7 @@ public final class Erasure {
         IntStream.range(0, KEYS / 2).forEach(this::write);
         secrets.await(secrets.start("hot", false), "purged");
         IntStream.range(KEYS / 2, KEYS).forEach(this::write);
+        record(load.clients().get(0), Verb.PUT);
         String reservation = call(0, "POST", "/v1/tables/" + TABLE + "/reservations/" + SECRET + 0, "", false)
                 .json()
                 .path("reservation")
@@ -71,6 +79,7 @@ public final class Erasure {
         run.faultCluster().kill(late);
         Path oldDisk = new DataFolderFaults(late).snapshot();
         IntStream.range(0, KEYS).forEach(key -> call(key, "DELETE", DOCS + SECRET + key, "", key % 3 == 0));
+        record(load.clients().get(0), Verb.DELETE);
         run.expect(
                 everyNode().allMatch(it -> !filesWith(SECRET, it).isEmpty()),
                 "the search misses what has not been erased");
@@ -161,8 +170,16 @@ public final class Erasure {
         return answers.get(0);
     }
 
+    /** One batch with every recorded key, until it succeeds. */
+    private void record(Client client, Verb verb) {
+        List<Op> batch =
+                IntStream.range(0, KEYS).mapToObj(key -> new Op(verb, 0, key)).toList();
+        run.await("a batch of " + verb, () -> client.send(batch).join().isEmpty());
+    }
+
     private void expectOnlyKept(String when) {
         load.repair();
+        load.clients().forEach(client -> record(client, Verb.GET));
         List<String> kept =
                 IntStream.range(0, KEYS).mapToObj(key -> KEPT + key).sorted().toList();
         for (String site : run.sites()) {
