@@ -79,3 +79,18 @@ A fresh machine's first run was always its slowest, and here that was 321ddb68's
 | 84 | 109 | 10.0 / 16.0 | 16.4 / 28.2 | 16.2 / 36.9 |
 
 Still open: in both runs the median read took 2.3 to 2.4 ms in the 10 to 15 s after the batch, against 0.7 to 0.9 before it. The cause was not found. The reclaiming that waits for the fills is one suspect.
+
+## Why a hold is no standstill for a running compaction
+
+RocksDB has one limiter for all background reads, and a flush reads the end of its new file through it. These are single trials on one database, beside a running compaction.
+
+| bytes a second | seen |
+| --- | --- |
+| 128 Ki, the crawl | A flush of 50 MB took 1.5 s. Alone, and at 4 MiB a second, it took 0.18 s |
+| 100 | The compaction stood still, and went on at once afterwards. But neither a flush of 1 MB nor an abort had ended after 4 s |
+| 1 | The flush failed, on a read of no bytes. A replica would take that for a failed disk |
+
+Flushes that wait would stop clients' writes. Raising the pace for each flush lets the compaction go on, and aborting for each throws its work away. So the crawl stays.
+
+The crawl had a leak. The limiter keeps what is left of its last refill, a hundredth of the earlier pace, and with a lifted budget that pace was half of the free disk each second.
+A test saw the whole rest of a compaction, 40 MB, pass in a hold. The pace is now at most 1 GiB a second, and 9.7 MB passed.

@@ -40,7 +40,8 @@ final class RocksEngine implements AutoCloseable {
     /** RocksDB's own default. */
     static final int MANIFEST_GROWTH_PERCENT = 500;
 
-    static final long UNLIMITED = 1L << 40;
+    /** In bytes a second. RocksDB keeps one refill when the pace is lowered, and a hold must not have long to wait for that to be spent. */
+    static final long FULL_PACE = 1L << 30;
 
     private static final Logger LOG = LoggerFactory.getLogger("rocksdb");
 
@@ -62,9 +63,9 @@ final class RocksEngine implements AutoCloseable {
 
     private final UInt64AddOperator sum = new UInt64AddOperator();
 
-    /** It counts only the reads of background work, so it paces compactions, and neither flushes nor clients. */
+    /** It paces the reads of background work, and no client's. A flush reads only its new file's end, but fails below 100 bytes a second. */
     private final RateLimiter pace =
-            new RateLimiter(UNLIMITED, REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
+            new RateLimiter(FULL_PACE, REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.READS_ONLY);
 
     /** A log file of its own would be written under RocksDB's mutex, so a stalled disk could stop the loop. */
     private final org.rocksdb.Logger log = new org.rocksdb.Logger(InfoLogLevel.ERROR_LEVEL) {
@@ -143,7 +144,7 @@ final class RocksEngine implements AutoCloseable {
     }
 
     void paceCompaction(long bytesPerSecond) {
-        pace.setBytesPerSecond(Math.min(UNLIMITED, bytesPerSecond));
+        pace.setBytesPerSecond(Math.min(FULL_PACE, bytesPerSecond));
     }
 
     long compactedBytes() {

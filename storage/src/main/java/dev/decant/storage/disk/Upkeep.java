@@ -41,6 +41,7 @@ final class Upkeep implements AutoCloseable {
     /** A halt throws away what a compaction has written, so between short holds a long one would never end. It crawls through them. */
     static final int LOOKS_OF_A_SHORT_HOLD = 24;
 
+    /** A standstill would stop flushes too. Journal 2000. */
     private static final long CRAWLING_BYTES_PER_SECOND = 128 << 10;
 
     /** With less room than this, write buffers of some size are flushed, since their rows count twice until then. */
@@ -189,7 +190,7 @@ final class Upkeep implements AutoCloseable {
                 : Math.max(LEAST_BYTES_PER_SECOND, (long) (cores * 1e9 / NANOS_PER_BYTE));
         // It writes no more than it reads, so at this pace it is halted before it has filled the disk.
         long safe = Math.max(LEAST_BYTES_PER_SECOND, room.usableBytes() / 2);
-        engine.paceCompaction(Math.min(safe, isAnyFarBehind.get() ? RocksEngine.UNLIMITED : allowed));
+        engine.paceCompaction(Math.min(safe, isAnyFarBehind.get() ? RocksEngine.FULL_PACE : allowed));
     }
 
     private static boolean isCompacting(RocksDisk disk) {

@@ -415,6 +415,32 @@ class RocksDisksTest {
         assertThat(rowBytes(disk)).isLessThan(before * 6 / 10);
     }
 
+    /** RocksDB keeps what its limiter has granted at the earlier pace. A slow machine only makes the bound easier to meet. */
+    @Test
+    void aHoldAfterTheFullPaceLetsLittleBeCompactedAndLetsFlushesEnd() throws InterruptedException {
+        RocksDisk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 80_000)))));
+        CompletableFuture<Void> reclaiming = beginToReclaimSlowly(disk);
+        machine.cores = Double.POSITIVE_INFINITY;
+        machine.disks.upkeep().paceCompaction();
+        awaitCompacted(machine.disks.compactedBytes() + 500_000, reclaiming);
+
+        machine.isHeld = true;
+        machine.disks.upkeep().paceCompaction();
+        long began = System.nanoTime();
+        long before = machine.disks.compactedBytes();
+        Thread.sleep(500);
+        await(disk.write(Rows.put("b", "flushed")));
+        disk.database().flush();
+        long compacted = machine.disks.compactedBytes() - before;
+        long seconds = 2 + (System.nanoTime() - began) / 1_000_000_000;
+
+        machine.isHeld = false;
+        machine.disks.upkeep().paceCompaction();
+        reclaiming.join();
+        assertThat(compacted).isLessThan((11 << 20) + seconds * (128 << 10));
+    }
+
     @Test
     void aHoldThatCutsReclaimingShortIsNoFailure() throws InterruptedException {
         RocksDisk disk = machine.open();
@@ -510,9 +536,13 @@ class RocksDisksTest {
         machine.cores = 0;
         machine.disks.upkeep().paceCompaction();
         CompletableFuture<Void> reclaiming = CompletableFuture.runAsync(machine.disks.upkeep()::reclaim);
-        while (machine.disks.compactedBytes() < 500_000 && !reclaiming.isDone()) {
+        awaitCompacted(500_000, reclaiming);
+        return reclaiming;
+    }
+
+    private void awaitCompacted(long bytes, CompletableFuture<Void> reclaiming) throws InterruptedException {
+        while (machine.disks.compactedBytes() < bytes && !reclaiming.isDone()) {
             Thread.sleep(5);
         }
-        return reclaiming;
     }
 }
