@@ -170,10 +170,15 @@ final class Json {
             for (int at = from; at < to; at++) {
                 char next = source[at];
                 if (next == '\\') {
-                    kept[length++] = next;
                     next = source[++at];
-                    if (next == 'u' || next == '/') {
-                        return null;
+                    if (next == 'u') {
+                        next = (char) Integer.parseInt(new String(source, at + 1, 4), 16);
+                        at += 4;
+                        if (next < ' ' || next == '"' || next == '\\' || Character.isSurrogate(next)) {
+                            return null;
+                        }
+                    } else if (next != '/') {
+                        kept[length++] = '\\';
                     }
                 } else if (next == '"') {
                     isInString = !isInString;

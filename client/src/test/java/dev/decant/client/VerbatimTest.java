@@ -15,7 +15,9 @@ class VerbatimTest {
     private static final List<String> BLANKS = List.of("", "", " ", "\n", "\r\t");
     private static final List<String> PLAIN =
             List.of("a", " ", "}", "]", "é", "\\\"", "\\\\", "\\n", "\\t", "\\b", "\\f", "\\r", "/", "u");
-    private static final List<String> RARE = List.of("\\/", "\\u00e9", "\\u0001", "😀");
+    private static final List<String> RARE = List.of(
+            "\\/ \\u00e9 \\u0001 😀 \\u000a \\u001F \\u0020 \\u0022 \\u005C \\u002f \\u007f \\u2028 \\uFFFF \\ud83d\\ude00"
+                    .split(" "));
     private static final List<String> WORDS =
             List.of("true", "null", "-0", "1.50E+3", "123456789012345678901234567890");
 
