@@ -27,6 +27,9 @@ A page comes only once the last is acknowledged, so the nodes, the server and th
 The client now cuts a document out of the answer, where it spelt it anew. The command then took 8.3 to 11.2 s of CPU for 300,000 changes, against 10.8 to 11.8, and no less time.
 One loop of the Java client took 19,206 a second, on four cores with its cluster, and still **misses** 20,000.
 
+Each of those documents has a `\u` and a `\/` escape, and such documents were still parsed twice. They no longer are.
+In turns on five busy cores, 200,000 changes came at 16,743 and 17,903 a second before, and at 17,531 and 24,176 after. A first run of the new client took 22,894. That is too unsteady to call the target met.
+
 `feed read` now reads a backlog in eight segments at once. In turns, 300,000 changes took 10.6, 10.7 and 10.0 s, against 15.1, 15.4 and 14.6, with the same lines.
 
 ## Plain requests after the newer calls
