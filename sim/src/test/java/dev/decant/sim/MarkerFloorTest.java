@@ -113,6 +113,18 @@ class MarkerFloorTest {
         }
     }
 
+    @Test
+    void aClaimDoesNotLetADeletedDocumentBackIn() {
+        move(1, Optional.of(AGE));
+        long ahead = deleted.micros() + Duration.ofMinutes(2).toNanos() / 1000;
+        ask(role -> role.documents().reserve(TABLE, OLD, ahead));
+
+        assertThatThrownBy(() -> ask(role -> role.documents().restore(TABLE, OLD, deleted, DOCUMENT)))
+                .hasMessageContaining("has collected");
+        assertThat(ask(role -> role.documents().get(TABLE, OLD)).map(Row::version))
+                .isEmpty();
+    }
+
     private MoveStatus move(int shards, Optional<Duration> collect) {
         MoveRequest request = new MoveRequest(
                 Optional.empty(),

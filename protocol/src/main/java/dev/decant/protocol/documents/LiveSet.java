@@ -129,7 +129,7 @@ public final class LiveSet {
      * Stores rows that come from outside the live storages, and gives those that these now have or overrule. One from below the
      * markers' floor goes only together with what a storage has of its key: another storage may have lost the marker.
      *
-     * @param mayAddKeys whether such a row is taken even if no storage has its key
+     * @param mayAddKeys whether such a row is taken even if no storage has its key, or only a claim to it
      */
     CompletableFuture<List<Row>> adopt(List<Row> rows, boolean mayAddKeys) {
         List<Row> kept = new ArrayList<>();
@@ -142,7 +142,7 @@ public final class LiveSet {
                     return read(row.key()).thenAccept(found -> {
                         if (found.filter(it -> it.covers(row)).isPresent()) {
                             kept.add(found.get());
-                        } else if (found.isPresent() || mayAddKeys) {
+                        } else if (found.filter(Row::isWritten).isPresent() || mayAddKeys) {
                             news.add(found.map(row::merge).orElse(row));
                         }
                     });
