@@ -224,7 +224,10 @@ final class SiteErasure {
                 .thenCompose(left -> left.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failure));
     }
 
-    /** The replicas are asked, since their logs keep the keys of copies whose orders were pruned long ago. */
+    /**
+     * The replicas are asked, since their logs keep the keys of copies whose orders were pruned long ago. Only copies from before
+     * the move count. A later one may be purged after the feeds were checked, and its log has new patches with roots below the floor.
+     */
     private CompletableFuture<Erasure> purgedIn(Group group) {
         return store.quorums()
                 .askAll(group.id(), replicas.site(), ErasureCalls.COPIES, new ErasureCalls.AskCopies(job.table()))
@@ -232,8 +235,7 @@ final class SiteErasure {
                     Set<Shard> own = new TreeSet<>();
                     List<Shard> old = quorum.stream()
                             .flatMap(it -> it.body().shards().stream())
-                            .filter(it -> it.state().isSealed()
-                                    || job.follows(it.shard().storage()))
+                            .filter(it -> job.follows(it.shard().storage()))
                             .map(TransferCalls.Held::shard)
                             .toList();
                     return Async.forEach(
