@@ -28,6 +28,8 @@ Its Java builder lacks the two options that begin a new MANIFEST, so they are se
 - A site that was still joining had copied the logs, and was not asked to erase. Three of 165 seeds found it.
 - A node whose disk was put back after the erasure kept the keys in its files. The outside check found it. Each run of a replica now asks the others what they have erased.
 - Later orders did not repeat the floor, so the collecting order was never pruned.
+- A mere claim counted as a key's row, so a restore brought a deleted document back. Reading found it, and `MarkerFloorTest` shows it.
+- An erasure also thinned the log of a copy that was purged after the feeds had been checked, and a feed missed a patch. Reading found it, and a story shows it. Now only earlier copies are erased.
 - A feed that has expired holds up an erasure until it is deleted. That stays, and the simulated consumer deletes it.
 
 After those fixes, 273 seeds in which every run collects erased 1,120 moves. In 7 more a site found old markers that had been kept; their causes were not traced. One seed failed for another reason: an operator could not reopen the lost shard of a table that was not promoted yet. That is mended.
