@@ -660,6 +660,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1841](1841-early-drains-and-five-changed-tests.md) A drain just after a node is added, and a second opinion on five changed tests.
 - [1963](1963-what-reviews-and-whole-runs-found.md) What reviews and whole runs found, and what is still open.
 - [2160](2160-a-thousand-machines.md) A thousand machines, and the cell beside them.
+- [2161](2161-routine-calls-and-thousands-of-shards.md) Polls for deadlines and surveys of sizes overloaded nodes with thousands of shards.
 - [2080](2080-two-checks-restored-and-a-race-closed.md) A small fill that resumes, feeds that outlast a retired placement, and the race of separators.
 - [2081](2081-sweeps-of-new-seeds.md) Sweeps of new seeds, and what failed in each.
 - [2040](2040-collecting-markers.md) Collecting markers, the late replica, and what an erasure has to rewrite.

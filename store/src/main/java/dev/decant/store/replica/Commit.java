@@ -20,10 +20,13 @@ import dev.decant.store.replica.StoredRow.Logged;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,7 @@ final class Commit {
     private final Map<Shard, ShardRecord> records = new LinkedHashMap<>();
     private final Map<Shard, Long> lastLogged = new LinkedHashMap<>();
     private final Map<Long, Layout.LogState> logs = new TreeMap<>();
+    private final Set<Shard> withChangedDeadlines = new LinkedHashSet<>();
     private Layout.Terms terms;
     private Optional<Layout.BackstopCursor> backstop = Optional.empty();
 
@@ -275,6 +279,10 @@ final class Commit {
         return false;
     }
 
+    void forEachLogged(BiConsumer<Shard, Row> visitor) {
+        entries.forEach((source, rows) -> rows.values().forEach(row -> visitor.accept(source.shard, row)));
+    }
+
     List<Key> loggedKeys() {
         return entries.values().stream().flatMap(it -> it.keySet().stream()).toList();
     }
@@ -309,10 +317,16 @@ final class Commit {
             batch.put(Column.ROWS, key, Layout.value(now));
         }
         if (old != null) {
-            Layout.deadlineKey(place.shard(), old.row()).ifPresent(it -> batch.delete(Column.ROWS, it));
+            Layout.deadlineKey(place.shard(), old.row()).ifPresent(it -> {
+                batch.delete(Column.ROWS, it);
+                withChangedDeadlines.add(place.shard());
+            });
         }
         if (now != null) {
-            Layout.deadlineKey(place.shard(), now.row()).ifPresent(it -> batch.put(Column.ROWS, it, new byte[0]));
+            Layout.deadlineKey(place.shard(), now.row()).ifPresent(it -> {
+                batch.put(Column.ROWS, it, new byte[0]);
+                withChangedDeadlines.add(place.shard());
+            });
         }
         byte[] oldCell = old != null && old.isApart() ? old.row().cell() : null;
         byte[] cell = now != null && now.isApart() ? now.row().cell() : null;
@@ -348,5 +362,6 @@ final class Commit {
         logs.forEach(state::put);
         lastLogged.forEach((shard, last) -> state.putLastLogged(shard, terms.log(), last));
         records.values().forEach(state::put);
+        state.withChangedDeadlines().addAll(withChangedDeadlines);
     }
 }

@@ -1,39 +1,45 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.SharedRounds;
 import dev.decant.store.call.DeadlineCalls;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.format.Expiring;
-import dev.decant.store.format.Lineage;
-import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
-import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers {@link DeadlineCalls}. It looks at a shard's index again only if the shard has changed, or after a long while. */
+/**
+ * Answers {@link DeadlineCalls}. Each shard's index lies beside its rows, so to look at all takes a seek for each. That is done once
+ * in a run. From then on it looks only at {@link ReplicaState#withChangedDeadlines}.
+ */
 final class DeadlineIndex {
-    private static final int CALLS_PER_FULL_LOOK = 20;
-
-    /** @param earliest each site's first deadline */
-    private record Look(LogVector logged, Lineage lineage, Map<Integer, Long> earliest) {}
+    private static final int SHARDS_AT_ONCE = 64;
 
     private final Core core;
-    private Map<Shard, Look> looks = new HashMap<>();
-    private long calls;
+    private final ConcurrencyLimiter turns;
+    private final SharedRounds<Boolean, Boolean, Void> looks =
+            new SharedRounds<>(Integer.MAX_VALUE, (any, callers) -> lookAtChanges());
 
-    DeadlineIndex(Core core) {
+    /** Each site's first deadline, in the shards that have any. */
+    private final Map<Shard, Map<Integer, Long>> firsts = new TreeMap<>();
+
+    private boolean hasBegun;
+
+    DeadlineIndex(Core core, ConcurrencyLimiter turns) {
         this.core = core;
+        this.turns = turns;
     }
 
     void serve(Handlers handlers) {
-        handlers.on(DeadlineCalls.SHARDS, (site, ask) -> shards(ask));
+        handlers.on(DeadlineCalls.SHARDS, (site, ask) -> looks.join(true, true).thenApply(looked -> due(ask)));
         handlers.on(
                 DeadlineCalls.KEYS,
                 (site, ask) -> core.reader().atOneMoment(view -> {
@@ -49,39 +55,44 @@ final class DeadlineIndex {
                 }));
     }
 
-    private CompletableFuture<DeadlineCalls.DueShards> shards(DeadlineCalls.AskShards ask) {
-        // Unsorted, as this is the loop, and there may be thousands.
-        List<ShardRecord> filled = core.state()
-                .records()
-                .all()
+    private DeadlineCalls.DueShards due(DeadlineCalls.AskShards ask) {
+        firsts.keySet().removeIf(it -> core.state().shard(it).state().isSealed());
+        return new DeadlineCalls.DueShards(firsts.entrySet().stream()
+                .filter(it -> it.getValue().getOrDefault(ask.site(), Long.MAX_VALUE) <= ask.count())
+                .map(it -> core.state().shard(it.getKey()))
                 .filter(it -> it.state() == ShardState.FILLED)
-                .toList();
-        List<LogVector> logged =
-                filled.stream().map(it -> core.state().lastLogged(it.shard())).toList();
-        Map<Shard, Look> before = ++calls % CALLS_PER_FULL_LOOK == 0 ? Map.of() : looks;
-        Map<Shard, Look> after = new HashMap<>();
-        return core.reader()
-                .atOneMoment(view -> {
-                    List<DeadlineCalls.DueShard> due = new ArrayList<>();
-                    for (int i = 0; i < filled.size(); i++) {
-                        ShardRecord record = filled.get(i);
-                        Look look = before.get(record.shard());
-                        if (look == null
-                                || !look.logged.equals(logged.get(i))
-                                || !look.lineage.equals(record.lineage())) {
-                            look = new Look(logged.get(i), record.lineage(), earliest(view, record.shard()));
-                        }
-                        after.put(record.shard(), look);
-                        if (look.earliest.getOrDefault(ask.site(), Long.MAX_VALUE) <= ask.count()) {
-                            due.add(new DeadlineCalls.DueShard(record.shard(), record.table()));
+                .map(it -> new DeadlineCalls.DueShard(it.shard(), it.table()))
+                .toList());
+    }
+
+    /** A mark is taken off before the snapshot is made, so a change that the snapshot lacks leaves a new one. */
+    private CompletableFuture<Void> lookAtChanges() {
+        Set<Shard> changed = core.state().withChangedDeadlines();
+        if (!hasBegun) {
+            hasBegun = true;
+            core.state().shards(it -> !it.state().isSealed()).forEach(it -> changed.add(it.shard()));
+        }
+        List<Shard> left = new ArrayList<>(changed);
+        changed.clear();
+        return lookAtSome(left)
+                .thenCompose(looked -> Async.repeatWhile(() -> !left.isEmpty(), () -> lookAtSome(left)))
+                .whenComplete((done, failure) -> changed.addAll(left));
+    }
+
+    private CompletableFuture<Void> lookAtSome(List<Shard> left) {
+        List<Shard> some = left.stream().limit(SHARDS_AT_ONCE).toList();
+        return turns.pass(() -> core.reader()
+                        .atOneMoment(view ->
+                                some.stream().map(it -> earliest(view, it)).toList()))
+                .thenAccept(found -> {
+                    for (int i = 0; i < some.size(); i++) {
+                        if (found.get(i).isEmpty()) {
+                            firsts.remove(some.get(i));
+                        } else {
+                            firsts.put(some.get(i), found.get(i));
                         }
                     }
-                    due.sort(Comparator.comparing(DeadlineCalls.DueShard::shard));
-                    return new DeadlineCalls.DueShards(due);
-                })
-                .thenApply(due -> {
-                    looks = after;
-                    return due;
+                    left.subList(0, some.size()).clear();
                 });
     }
 

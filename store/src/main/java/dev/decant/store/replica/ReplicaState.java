@@ -14,15 +14,18 @@ import dev.decant.store.port.DiskSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** What the disk's STATE column says, in memory. Only a {@link Commit} changes it, and only once that is synced. */
 final class ReplicaState {
     private final long group;
+    private final Set<Shard> withChangedDeadlines = new LinkedHashSet<>();
     private final Map<Shard, LogVector> lastLogged = new HashMap<>();
     private final Map<Long, Long> logBytes = new TreeMap<>();
     private final FillDigest fills = new FillDigest();
@@ -179,5 +182,10 @@ final class ReplicaState {
 
     void putLastLogged(Shard shard, long log, long position) {
         lastLogged.merge(shard, LogVector.of(log, position), LogVector::raise);
+    }
+
+    /** Whatever may have changed a shard's index of deadlines adds it, once the disk shows that. {@link DeadlineIndex} takes it out. */
+    Set<Shard> withChangedDeadlines() {
+        return withChangedDeadlines;
     }
 }

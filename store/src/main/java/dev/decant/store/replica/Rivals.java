@@ -73,8 +73,10 @@ final class Rivals {
     CompletableFuture<Void> ingest(List<Disk.StagedFile> files) {
         CompletableFuture<Void> ingested = core.disk().ingest(files);
         core.pending().deferReadsUntil(ingested);
-        return ingested.thenRun(
-                () -> watching.stream().filter(this::overlaps).forEach(other -> other.isOvertaken = true));
+        return ingested.thenRun(() -> {
+            watching.stream().filter(this::overlaps).forEach(other -> other.isOvertaken = true);
+            core.state().withChangedDeadlines().addAll(spans.keySet());
+        });
     }
 
     private boolean overlaps(Rivals other) {

@@ -5,6 +5,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.format.Group;
@@ -49,7 +50,10 @@ final class Run implements LocalReplica {
     Run(Core core) {
         this.core = core;
         coverage = new Coverage(core);
-        sizes = new ShardSizes(core);
+        // Work that goes through many shards takes one worker, for one short piece at a time, so that streams find the
+        // others free.
+        ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
+        sizes = new ShardSizes(core, turns);
         loader = new Loader(core);
         links = new Links(core);
         follower = new Follower(core, links, coverage);
@@ -66,7 +70,7 @@ final class Run implements LocalReplica {
         vote = new Vote(core, remains, () -> new Join(core, links, follower, fills, remains, this::voice));
 
         new ClientCalls(core, fills).serve(handlers, coverage, sender::hurryFor);
-        new DeadlineIndex(core).serve(handlers);
+        new DeadlineIndex(core, turns).serve(handlers);
         if (Group.isOfBallots(core.state().group())) {
             new BallotKeeper(core).serve(handlers);
         }
@@ -81,6 +85,7 @@ final class Run implements LocalReplica {
             sender.synced(commit, coverage.isAwaited());
             coverage.vectorHasGrown();
             trimmer.logHasGrown();
+            sizes.synced(commit);
         });
     }
 

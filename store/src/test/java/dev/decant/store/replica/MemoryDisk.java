@@ -44,6 +44,9 @@ final class MemoryDisk implements Disks, Disk, Workers {
     int ingests;
     int setAside;
     long rowBytesRead;
+    int rowScans;
+    int working;
+    int mostWorking;
     ProtocolLoop process;
 
     private final TestLoop loop;
@@ -169,6 +172,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
             }
 
             private void visit(Column column, Map<byte[], byte[]> entries, BiPredicate<byte[], byte[]> visitor) {
+                rowScans += column == Column.ROWS ? 1 : 0;
                 for (Map.Entry<byte[], byte[]> it : entries.entrySet()) {
                     if (!visitor.test(it.getKey(), counted(column, it.getValue()))) {
                         return;
@@ -206,6 +210,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
 
     @Override
     public long sizeOf(Column column, byte[] from, byte[] to) {
+        rowScans += from.length > 0 ? 1 : 0;
         return column(column).subMap(from, to).values().stream()
                 .mapToLong(it -> it.length)
                 .sum();
@@ -233,7 +238,11 @@ final class MemoryDisk implements Disks, Disk, Workers {
 
     @Override
     public <T> CompletableFuture<T> now(Supplier<T> work) {
-        return Async.sleep(process, loop.moment()).thenApply(slept -> work.get());
+        mostWorking = Math.max(mostWorking, ++working);
+        return Async.sleep(process, loop.moment()).thenApply(slept -> {
+            working--;
+            return work.get();
+        });
     }
 
     @Override
