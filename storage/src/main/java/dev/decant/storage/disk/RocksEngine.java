@@ -93,10 +93,11 @@ final class RocksEngine implements AutoCloseable {
         hot = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10);
         cold = columnOptions(CompressionType.ZSTD_COMPRESSION, 64 << 10).setCompressionOptions(quickest);
         own = columnOptions(CompressionType.NO_COMPRESSION, 8 << 10).setMergeOperator(sum);
+        // Compaction is paced, and keeps the usual priority. With a lower one it starves on a full core, and so do the
+        // writes and ingests that wait for it. Journal 2160.
         Env.getDefault()
                 .setBackgroundThreads(Math.max(2, cores / 2), Priority.LOW)
-                .setBackgroundThreads(Math.max(2, cores / 4), Priority.HIGH)
-                .lowerThreadPoolCPUPriority(Priority.LOW);
+                .setBackgroundThreads(Math.max(2, cores / 4), Priority.HIGH);
     }
 
     /** The caller closes them. */

@@ -365,6 +365,33 @@ class RocksDisksTest {
     }
 
     @Test
+    void compactionHasThePriorityOfTheWritersThatWaitForIt() throws IOException {
+        RocksDisk disk = machine.open();
+        for (int i = 0; i < 2; i++) {
+            await(disk.write(Rows.put("a", "version " + i)));
+            disk.database().flush();
+        }
+        disk.database().run(rocks -> rocks.compactRange(disk.database().handle(Column.ROWS)));
+
+        List<String> compacting = new ArrayList<>();
+        for (String thread : Folders.names(Path.of("/proc/self/task"))) {
+            try {
+                String stat = Files.readString(Path.of("/proc/self/task", thread, "stat"));
+                if (stat.contains("(rocksdb:low)")) {
+                    compacting.add(nicenessIn(stat));
+                }
+            } catch (IOException ended) {
+                // Those of compaction never end.
+            }
+        }
+        assertThat(compacting).containsOnly(nicenessIn(Files.readString(Path.of("/proc/thread-self/stat"))));
+    }
+
+    private static String nicenessIn(String stat) {
+        return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16];
+    }
+
+    @Test
     void aCompactionThatIsDueWaitsForAWhileAfterAStart() throws InterruptedException {
         RocksDisk disk = machine.open();
         Upkeep upkeep = machine.disks.upkeep();
