@@ -659,7 +659,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [1940](1940-the-newer-calls-checked-from-outside.md) The newer calls, checked from outside: the runs, and six findings.
 - [1841](1841-early-drains-and-five-changed-tests.md) A drain just after a node is added, and a second opinion on five changed tests.
 - [1963](1963-what-reviews-and-whole-runs-found.md) What reviews and whole runs found, and what is still open.
-- [2160](2160-a-thousand-machines.md) A thousand machines, and the cell beside them.
+- [2160](2160-a-thousand-machines.md) 500 machines in place of a thousand, the cell beside them, and two sites of the rig.
 - [2161](2161-routine-calls-and-thousands-of-shards.md) Polls for deadlines and surveys of sizes overloaded nodes with thousands of shards.
 - [2080](2080-two-checks-restored-and-a-race-closed.md) A small fill that resumes, feeds that outlast a retired placement, and the race of separators.
 - [2081](2081-sweeps-of-new-seeds.md) Sweeps of new seeds, and what failed in each.
@@ -673,3 +673,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2100](2100-the-long-scenarios-on-five-cores.md) Fourteen long scenarios and no soak, and a restart from the first release of format 3.
 - [2101](2101-what-slowed-a-return.md) The scrubber and a move's paced loads slowed a rebooted node.
 - [2140](2140-the-last-check.md) The last check: large fills, TLS, racks and collecting from outside, and a second opinion on changed tests.
+- [2162](2162-the-check-after-the-last-fix.md) The check after the last fix: all real runs passed, and four seeds in 2,000 stall.
