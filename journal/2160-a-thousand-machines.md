@@ -42,3 +42,16 @@ We raised that priority by hand, first in eu-west and then on all nodes of both 
 534 of 20 million requests failed, nearly all on the connections of killed servers. Rebooted machines were ready after 5 to 86 s, their servers' start included.
 
 Not done: load does not leave a slow machine by itself, one slow node fills the batch's window with its moves, and `status` shows a node that is only slow as down.
+
+## Two sites of the rig
+
+The whole rig was not run, as the targets on one machine are not met.
+
+| budget | MB/s | p99 of reads / writes, over that in holds |
+| --- | --- | --- |
+| 10 to 13% of a node, as in 0.3.0. Part of one batch, in new JVMs | 33 to 40 | not counted |
+| Lifted, with the old number of chunks in flight. Two batches, on the same machines | 101, 88 | 1.12 / 1.15 |
+| The new default, about a third of a node, with more chunks and compaction at the usual priority. Six batches, on other machines | 108, 96, 98, 46, 117, 93 | **1.37 / 1.38** |
+
+The second line is why the default was raised. We first read its speeds as 138 and 115, by taking off the held time twice.
+The third line breaks the limit. One site had 1.03 / 1.04, while its hosts stole 1.9 cores in all. The other had 1.44 / 1.45, and 3.3 stolen. The budget counts stolen time as idle, so that is the first thing to try. Compaction's priority may be part of it, and was not measured alone.
