@@ -7,7 +7,7 @@
 | where | seen |
 | --- | --- |
 | Three hot nodes of one core, 70% busy | 600 MB moved at about 2.5 MB/s. The share sat at its 5%, compaction took most of that, and each hold threw the compactions away. The copy ran on ordinary threads, and the compilers took 23% of a node's CPU |
-| Two sites of the rig, 3,000 requests a second each | 33 to 40 MB/s by default. With the budget lifted, 115 and 138 MB/s, at 1.12 times the reads' p99 and 1.15 times the writes' |
+| Two sites of the rig, 3,000 requests a second each | 33 to 40 MB/s by default. With the budget lifted, 88 and 101 MB/s, at 1.12 times the reads' p99 and 1.15 times the writes' |
 
 **The roofline.** On those machines a row of 1 KB costs about 66 µs in each site's workers. So 40 GB in 8 minutes need 5.5 cores of a site, which 216 nodes have even at 5%.
 But two movers kept 16 loads in flight, whatever the site's size, and a budget cannot be saved up.
