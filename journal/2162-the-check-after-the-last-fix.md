@@ -9,6 +9,7 @@
 | The storms: plain, collecting, among racks, and the full one over TLS | ok |
 | Faults amid large fills; collecting in twelve parts; calls and machines to the letter | ok |
 | A rolling restart from 321ddb68 | ok |
+| A fresh clone on two cores: the demo after its build, and `mvn verify` | ok, in 51 s and 7:48 |
 | Seeds 1 to 300 | ok |
 | New seeds, 2000001 to 2002000 | **four failed** |
 
@@ -35,4 +36,3 @@ Each is a stall, four minutes after the last fault, and none reports a wrong ans
 ## Still owed
 
 10,000 clean seeds, both soaks at their full size, and [21 of the long scenarios](2100-the-long-scenarios-on-five-cores.md). One such cluster takes five cores and 20 GB, so they need the machine to themselves for hours.
-`mvn verify` on two cores took 9:52 once, before the last tests were added.
