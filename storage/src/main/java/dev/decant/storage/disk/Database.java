@@ -50,6 +50,7 @@ final class Database {
     private final AtomicInteger users = new AtomicInteger();
     private final CompletableFuture<DiskFailure> failure = new CompletableFuture<>();
     private final HungReads reads = new HungReads();
+    private final CompactionGate gate = new CompactionGate();
     private volatile boolean isClosed;
 
     Database(RocksEngine engine, Path folder, DiskProfile profile, boolean isNew) throws RocksDBException {
@@ -59,6 +60,8 @@ final class Database {
         rowOptions = new Options(options, engine.optionsOf(Column.ROWS, profile));
         hotOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.HOT));
         coldOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.COLD));
+        // Only now, so that files which are built outside the database tell it nothing.
+        options.setListeners(List.of(gate));
         List<ColumnFamilyDescriptor> columns = new ArrayList<>();
         columns.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, engine.ownOptions()));
         columns.add(new ColumnFamilyDescriptor("rows".getBytes(UTF_8), engine.optionsOf(Column.ROWS, profile)));
@@ -74,6 +77,10 @@ final class Database {
 
     DiskProfile profile() {
         return profile;
+    }
+
+    CompactionGate gate() {
+        return gate;
     }
 
     Path folder() {
@@ -211,6 +218,7 @@ final class Database {
     /** Blocks until all uses have ended. */
     void close() {
         isClosed = true;
+        gate.openForGood();
         rocks.abortAllCompactions();
         rocks.cancelAllBackgroundWork(false);
         while (users.get() > 0) {
@@ -226,5 +234,6 @@ final class Database {
         hotOptions.close();
         coldOptions.close();
         options.close();
+        gate.close();
     }
 }

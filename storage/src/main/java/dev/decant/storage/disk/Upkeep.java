@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -38,11 +37,10 @@ final class Upkeep implements AutoCloseable {
     /** Compaction's part of the budget while moves want it too. */
     private static final double PART_BESIDE_FILLS = 0.25;
 
-    /** A halt throws away what a compaction has written, so between short holds a long one would never end. It crawls through them. */
-    static final int LOOKS_OF_A_SHORT_HOLD = 24;
+    /** A compaction writes up to 3 MiB between two gates. It gets so long for that, at this pace, and is else aborted. */
+    private static final Duration REACHES_GATE_WITHIN = Duration.ofMillis(300);
 
-    /** A standstill would stop flushes too. Journal 2000. */
-    private static final long CRAWLING_BYTES_PER_SECOND = 128 << 10;
+    private static final long BYTES_PER_SECOND_TO_GATE = 256 << 20;
 
     /** With less room than this, write buffers of some size are flushed, since their rows count twice until then. */
     private static final long TIGHT_BYTES = 64 << 20;
@@ -59,8 +57,9 @@ final class Upkeep implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(6, Pools.named("disk-upkeep"));
     private final Set<RocksDisk> halted = new HashSet<>();
     private final CompactionTurns<RocksDisk> turns = new CompactionTurns<>();
+    private Duration gatePatience = REACHES_GATE_WITHIN;
     private int looksDeferred;
-    private int looksHeld;
+
     private long chargedBytes;
     private long countedRows;
     private long countedAt = System.nanoTime();
@@ -159,49 +158,71 @@ final class Upkeep implements AutoCloseable {
         chargedBytes += compacted;
         budget.charge(compacted * NANOS_PER_BYTE);
         boolean isHeld = budget.isHeld();
-        looksHeld = isHeld ? looksHeld + 1 : 0;
-        // The pace is back one look before the halt, which waits for the compaction's read.
-        boolean crawls = isHeld && looksHeld < LOOKS_OF_A_SHORT_HOLD;
-        boolean isShortHold = isHeld && looksHeld <= LOOKS_OF_A_SHORT_HOLD;
         boolean isDeferred = looksDeferred > 0;
         looksDeferred = Math.max(0, looksDeferred - 1);
         room.measure();
-        turns.look(room.usableBytes(), List.copyOf(disks), Upkeep::isCompacting);
-        AtomicBoolean isAnyFarBehind = new AtomicBoolean();
+        turns.look(room.usableBytes(), List.copyOf(disks), disk -> disk.isTidying() || running(disk) > 0);
         halted.removeIf(RocksDisk::isClosing);
+        Set<RocksDisk> farBehind = new HashSet<>();
         if (isHeld || isDeferred || turns.isShort() || compacted > 0 || !halted.isEmpty()) {
             forEachDisk(disk -> {
-                boolean isFarBehind = isFarBehind(disk.database());
-                isAnyFarBehind.compareAndSet(false, isFarBehind);
-                boolean waits = (isHeld && !(isShortHold && !turns.isShort() && isRunning(disk)))
-                        || (isDeferred && !disk.isTidying());
-                if (!turns.allows(disk) || (waits && !isFarBehind)) {
-                    if (halted.add(disk)) {
-                        disk.database().run(RocksDB::abortAllCompactions);
-                    }
-                } else if (halted.remove(disk)) {
-                    disk.database().run(RocksDB::resumeAllCompactions);
+                if (isFarBehind(disk.database())) {
+                    farBehind.add(disk);
                 }
             });
         }
+        // An abort throws a compaction's work away, so between short holds a long one would never end. But one that
+        // stands still keeps its thread and its files, which another may need.
+        boolean standsStill = isHeld && farBehind.isEmpty() && !turns.isShort();
+        disks.forEach(disk -> disk.database().gate().setShut(standsStill && !halted.contains(disk)));
+        if (standsStill) {
+            bringToGates();
+        }
+        forEachDisk(disk -> {
+            boolean waits =
+                    isHeld ? !(standsStill && running(disk) > 0 && isStill(disk)) : isDeferred && !disk.isTidying();
+            setHalted(disk, !turns.allows(disk) || (waits && !farBehind.contains(disk)));
+        });
         double cores = budget.cores() * (budget.isFilling() ? PART_BESIDE_FILLS : 1);
-        long allowed = crawls && !turns.isShort()
-                ? CRAWLING_BYTES_PER_SECOND
-                : Math.max(LEAST_BYTES_PER_SECOND, (long) (cores * 1e9 / NANOS_PER_BYTE));
-        // It writes no more than it reads, so at this pace it is halted before it has filled the disk.
-        long safe = Math.max(LEAST_BYTES_PER_SECOND, room.usableBytes() / 2);
-        engine.paceCompaction(Math.min(safe, isAnyFarBehind.get() ? RocksEngine.FULL_PACE : allowed));
+        setPace(farBehind.isEmpty() ? (long) (cores * 1e9 / NANOS_PER_BYTE) : RocksEngine.FULL_PACE);
     }
 
-    private static boolean isCompacting(RocksDisk disk) {
-        return disk.isTidying() || isRunning(disk);
+    /** It writes no more than it reads, so at half of the room each second it is halted before it has filled the disk. */
+    private void setPace(long bytesPerSecond) {
+        engine.paceCompaction(Math.max(LEAST_BYTES_PER_SECOND, Math.min(room.usableBytes() / 2, bytesPerSecond)));
     }
 
-    private static boolean isRunning(RocksDisk disk) {
+    private void bringToGates() {
+        long deadline = System.nanoTime() + gatePatience.toNanos();
+        while (!disks.stream().allMatch(Upkeep::isStill) && deadline - System.nanoTime() > 0) {
+            setPace(BYTES_PER_SECOND_TO_GATE);
+            LockSupport.parkNanos(5_000_000);
+        }
+    }
+
+    /** For a test, which must not rest on how fast its machine is. */
+    void setGatePatience(Duration patience) {
+        gatePatience = patience;
+    }
+
+    private void setHalted(RocksDisk disk, boolean halts) {
+        if (halts && halted.add(disk)) {
+            disk.database().gate().setShut(false);
+            disk.database().run(RocksDB::abortAllCompactions);
+        } else if (!halts && halted.remove(disk)) {
+            disk.database().run(RocksDB::resumeAllCompactions);
+        }
+    }
+
+    private static boolean isStill(RocksDisk disk) {
+        return running(disk) <= disk.database().gate().waiting();
+    }
+
+    private static long running(RocksDisk disk) {
         try {
-            return disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0;
+            return disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions"));
         } catch (DiskFailure told) {
-            return false;
+            return 0;
         }
     }
 

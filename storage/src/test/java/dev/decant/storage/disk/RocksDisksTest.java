@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -433,8 +434,7 @@ class RocksDisksTest {
         await(disk.ingest(List.of(disk.stage(Rows.entries("a", 20_000)))));
         long before = rowBytes(disk);
         CompletableFuture<Void> reclaiming = beginToReclaimSlowly(disk);
-        machine.isHeld = true;
-        machine.disks.upkeep().paceCompaction();
+        holdAndSeeNothingCompacted(Duration.ofMinutes(1));
         machine.isHeld = false;
         machine.cores = Double.POSITIVE_INFINITY;
         machine.disks.upkeep().paceCompaction();
@@ -442,9 +442,8 @@ class RocksDisksTest {
         assertThat(rowBytes(disk)).isLessThan(before * 6 / 10);
     }
 
-    /** RocksDB keeps what its limiter has granted at the earlier pace. A slow machine only makes the bound easier to meet. */
     @Test
-    void aHoldAfterTheFullPaceLetsLittleBeCompactedAndLetsFlushesEnd() throws InterruptedException {
+    void aHoldAfterTheFullPaceLetsNothingBeCompactedAndLetsFlushesEnd() throws InterruptedException {
         RocksDisk disk = machine.open();
         await(disk.ingest(List.of(disk.stage(Rows.entries("a", 80_000)))));
         CompletableFuture<Void> reclaiming = beginToReclaimSlowly(disk);
@@ -452,20 +451,28 @@ class RocksDisksTest {
         machine.disks.upkeep().paceCompaction();
         awaitCompacted(machine.disks.compactedBytes() + 500_000, reclaiming);
 
-        machine.isHeld = true;
-        machine.disks.upkeep().paceCompaction();
-        long began = System.nanoTime();
-        long before = machine.disks.compactedBytes();
-        Thread.sleep(500);
+        holdAndSeeNothingCompacted(Duration.ofMinutes(1));
+        for (var entry : Rows.entries("b", 8_000)) {
+            disk.write(new DiskBatch().put(Column.ROWS, entry.key(), entry.value()));
+        }
         await(disk.write(Rows.put("b", "flushed")));
         disk.database().flush();
-        long compacted = machine.disks.compactedBytes() - before;
-        long seconds = 2 + (System.nanoTime() - began) / 1_000_000_000;
+        await(disk.ingest(List.of(disk.stage(Rows.entries("c", 8_000)))));
 
         machine.isHeld = false;
         machine.disks.upkeep().paceCompaction();
         reclaiming.join();
-        assertThat(compacted).isLessThan((11 << 20) + seconds * (128 << 10));
+    }
+
+    @Test
+    void aDiskClosesThoughItsCompactionStandsStill() throws InterruptedException {
+        RocksDisk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 40_000)))));
+        CompletableFuture<Void> reclaiming = beginToReclaimSlowly(disk);
+        holdAndSeeNothingCompacted(Duration.ofMinutes(1));
+
+        await(disk.close());
+        reclaiming.join();
     }
 
     @Test
@@ -474,10 +481,9 @@ class RocksDisksTest {
         await(disk.ingest(List.of(disk.stage(Rows.entries("a", 20_000)))));
         long before = rowBytes(disk);
         CompletableFuture<Void> reclaiming = beginToReclaimSlowly(disk);
-        machine.isHeld = true;
-        for (int look = 0; look <= Upkeep.LOOKS_OF_A_SHORT_HOLD; look++) {
-            machine.disks.upkeep().paceCompaction();
-        }
+        // As if it read on and on, and wrote nothing.
+        disk.database().gate().openForGood();
+        holdAndSeeNothingCompacted(Duration.ZERO);
         reclaiming.join();
 
         machine.isHeld = false;
@@ -556,6 +562,16 @@ class RocksDisksTest {
                 .hasMessageContaining(why)
                 .isInstanceOfSatisfying(
                         DiskFailure.class, it -> assertThat(it.kind()).isEqualTo(DiskFailure.Kind.FOREIGN));
+    }
+
+    /** One look must do it. */
+    private void holdAndSeeNothingCompacted(Duration gatePatience) throws InterruptedException {
+        machine.disks.upkeep().setGatePatience(gatePatience);
+        machine.isHeld = true;
+        machine.disks.upkeep().paceCompaction();
+        long before = machine.disks.compactedBytes();
+        Thread.sleep(300);
+        assertThat(machine.disks.compactedBytes()).isEqualTo(before);
     }
 
     private CompletableFuture<Void> beginToReclaimSlowly(RocksDisk disk) throws InterruptedException {
