@@ -22,7 +22,8 @@ class PacerTest {
 
     private final World world = World.small(1, List.of("a"));
     private final Ports ports = world.ports(world.boot("mover", "a"), (event, subject, detail) -> {});
-    private final BackgroundControl control = new BackgroundControl(ports, Limits.STANDARD, "a");
+    private final BackgroundControl control =
+            new BackgroundControl(ports, Limits.STANDARD, "a", ports.loop()::wallMicros);
     private final List<WorkPriority> priorities = new ArrayList<>();
 
     @Test

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Keeps operators' limits and holds in the catalog, and passes them on to this site's storage nodes. No promise rests on it. */
 public final class BackgroundControl {
@@ -42,6 +43,7 @@ public final class BackgroundControl {
 
     private final Ports ports;
     private final Limits limits;
+    private final LongSupplier siteMicros;
     private final String ownHoldKey;
     private final PeriodicTask telling;
     private final Map<String, Hold> holds = new TreeMap<>();
@@ -51,7 +53,9 @@ public final class BackgroundControl {
     private Optional<Long> lastReadAt = Optional.empty();
     private List<NodeLoad> nodes = List.of();
 
-    public BackgroundControl(Ports ports, Limits limits, String site) {
+    /** @param siteMicros the time by several clocks, so that no single wrong one makes a hold longer or shorter */
+    public BackgroundControl(Ports ports, Limits limits, String site, LongSupplier siteMicros) {
+        this.siteMicros = siteMicros;
         this.ports = ports;
         this.limits = limits;
         this.ownHoldKey = HOLD_KEY + site;
@@ -109,9 +113,12 @@ public final class BackgroundControl {
     /** Holds this site's background work, in place of any earlier hold. */
     public CompletableFuture<?> hold(Duration length) {
         long micros = length.toMillis() * 1000;
-        StoredHold hold = new StoredHold(ports.loop().wallMicros() + micros, micros);
+
         // One stamp is left for the end of the hold before, which somebody may be about to record.
-        return read().thenCompose(before -> write(ownHoldKey, ownHold().stamp() + 1, hold.toBytes()))
+        return read().thenCompose(before -> write(
+                        ownHoldKey,
+                        ownHold().stamp() + 1,
+                        new StoredHold(siteMicros.getAsLong() + micros, micros).toBytes()))
                 .thenRun(() -> ports.loop().after(length.plus(limits.holdPoll()), () -> Async.bestEffort(read())));
     }
 
@@ -190,9 +197,7 @@ public final class BackgroundControl {
                 .filter(at -> key.equals(ownHoldKey))
                 .map(at -> hold.lengthMicros() - (ports.loop().nanos() - at) / 1000)
                 .orElse(0L);
-        return Math.min(
-                hold.lengthMicros(),
-                Math.max(atLeast, hold.untilMicros() - ports.loop().wallMicros()));
+        return Math.min(hold.lengthMicros(), Math.max(atLeast, hold.untilMicros() - siteMicros.getAsLong()));
     }
 
     private Hold ownHold() {

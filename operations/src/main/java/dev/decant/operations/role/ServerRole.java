@@ -107,7 +107,7 @@ public final class ServerRole {
                 ports.loop(),
                 new TableSurveyor(ports, settings, sizer, usage),
                 placements,
-                new BackgroundControl(ports, settings.limits(), settings.site()),
+                new BackgroundControl(ports, settings.limits(), settings.site(), client::micros),
                 logEnds::record);
         batches = new BatchCommands(ports, settings, catalogAccess.catalog(), sizer, moves);
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.config.Limits;
@@ -1369,15 +1368,14 @@ class BatchTest {
         assertThat(steps).contains("created").doesNotContain("mirroring");
     }
 
-    /** No process can tell this run from the one above. */
+    /** Only the storage nodes can tell this run from the one above. */
     @Test
     void aHoldThatNoProcessOutlivedStaysOver() {
         restartEverythingAfterAHold(() -> world.runFor(Duration.ofMinutes(11)));
 
-        boolean heldAgain = !steps.contains("mirroring");
+        assertThat(steps).contains("mirroring");
         world.runFor(Duration.ofMinutes(8));
         awaitPurged(TABLES);
-        assumeFalse(heldAgain, "expected to fail: by the clocks the hold is not over, and it is served once more");
     }
 
     /** Which of its calls about the batch and its tables a driver is paused at. They span its first few rounds. */
