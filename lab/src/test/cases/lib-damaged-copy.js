@@ -3,12 +3,13 @@
 const {fs, of, east, decant, must, range, say, call, until, table, write, listens, starting, promise} = require('./lib');
 const {within, waitsFor, missing} = require('./lib-returning-node'), {tableFiles, remove, stop, flush} = require('./lib-own-files');
 
-const keys = range(200).map(i => `k${i}`);
+// A read may give its row to both copies, so some are not read before the purge.
+const keys = range(200).map(i => `k${i}`), unread = range(200).map(i => `u${i}`);
 const reaches = (path, id, state) => until(120, `no move is ${state}`, async () => (await call(east, 'GET', `${path}/moves/${id}`)).json.state === state);
 
 async function filledTable() {
   const path = await table('kept', 'hot', 4);
-  await write(path, 'put', keys, () => ({v: 1}));
+  await write(path, 'put', [...keys, ...unread], () => ({v: 1}));
   return path;
 }
 
@@ -39,9 +40,9 @@ async function keepsAll(path, id, what) {
   await call(east, 'POST', `${path}/moves/${id}/expire`);
   const expired = await missing(path, keys, 60);
   await reaches(path, id, 'purged');
-  const purged = await missing(path, keys, 60);
+  const purged = await missing(path, [...keys, ...unread], 60);
   must(![promoted, expired, purged].includes(undefined), 'reads fail');
-  promise(promoted + expired + purged === 0, `of 200 acknowledged documents, ${promoted} are 404 once the ${what} is promoted, ${expired} once it is expired, and ${purged} once it is purged`);
+  promise(promoted + expired + purged === 0, `of the acknowledged documents, ${promoted} are 404 once the ${what} is promoted, ${expired} once it is expired, and ${purged} once it is purged`);
 }
 
 async function promoteDamagedMirror() {

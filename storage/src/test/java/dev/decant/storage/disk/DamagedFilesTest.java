@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +129,47 @@ class DamagedFilesTest {
             byte[] flipped = whole.clone();
             flipped[secondType] ^= (byte) (1 << bit);
             assertThat(after(() -> Files.write(file, flipped))).isEqualTo(Outcome.DAMAGED);
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void everyByteOfALogsRecordsMatters() throws IOException {
+        Path log = last(LOG);
+        long start = Files.size(log);
+        for (String key : List.of("y", "z")) {
+            await(disk.write(Rows.put(key, "1")));
+            history.add(Rows.in(disk));
+        }
+        long end = Files.size(log);
+        shutDown();
+
+        for (long at = start; at < end; at++) {
+            long flipped = at;
+            assertThat(after(() -> flip(log, flipped))).as("at %d", at).isIn(Outcome.OLD, Outcome.DAMAGED);
+        }
+    }
+
+    /** The sectors of a write reach the disk in any order. */
+    @Test
+    @Tag("slow")
+    void whicheverSectorsOfTheLastWriteAreLostTheDiskIsOnlyOld() throws IOException {
+        Path log = last(LOG);
+        int start = (int) Files.size(log);
+        write("z", 1);
+        shutDown();
+        byte[] whole = Files.readAllBytes(log);
+        int sectors = (whole.length - 1) / 512 - start / 512 + 1;
+        machine.restart(true);
+
+        for (int lost = 1; lost < 1 << sectors; lost++) {
+            byte[] torn = whole.clone();
+            for (int at = start; at < torn.length; at++) {
+                torn[at] = ((lost >> (at / 512 - start / 512)) & 1) == 0 ? torn[at] : 0;
+            }
+            assertThat(after(() -> Files.write(log, torn)))
+                    .as("without %s", Integer.toBinaryString(lost))
+                    .isEqualTo(Outcome.OLD);
         }
     }
 

@@ -171,6 +171,29 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
         assertThat(read).isCompletedWithValue(Optional.of(NEW));
     }
 
+    /** The first replica alone has a failed write, and loses its disk before the read has given the row to a second. */
+    @Test
+    void aReadDoesNotCountAHolderThatIsReplacedDuringItsWriteBack() {
+        CompletableFuture<Optional<Row>> read = rows.read(STORAGE, KEY);
+        answer(0, ReplicaCalls.READ, whole(NEW), FIRST);
+        answer(1, ReplicaCalls.READ, head(OLD), FIRST);
+        answer(0, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+        answer(1, ReplicaCalls.WRITE, Call.NOTHING, SECOND);
+        assertThat(read).isNotDone();
+
+        answer(2, ReplicaCalls.WRITE, Call.NOTHING, SECOND);
+        assertThat(read).isCompletedWithValue(Optional.of(NEW));
+    }
+
+    @Test
+    void norDoTwoReplicasAgreeIfTheFirstWasReplacedBeforeTheSecondAnswered() {
+        CompletableFuture<Optional<Row>> read = rows.read(STORAGE, KEY);
+        answer(0, ReplicaCalls.READ, whole(NEW), FIRST);
+        answer(1, ReplicaCalls.READ, head(NEW), SECOND);
+
+        assertThat(read).isNotDone();
+    }
+
     private static ReplicaCalls.Found whole(Row row) {
         return new ReplicaCalls.Found(List.of(row), List.of(), Optional.empty());
     }
