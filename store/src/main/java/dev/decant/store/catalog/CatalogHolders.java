@@ -61,20 +61,41 @@ public final class CatalogHolders {
         if (store.charters().known().isEmpty()) {
             return Async.done();
         }
-        List<String> others = Stream.concat(
-                        store.access().seeds().stream(), store.directory().knownAddressesIn(site()))
+        List<Group> wanted =
+                charter().catalogs().stream().filter(it -> it.id() == id).toList();
+        if (wanted.stream().anyMatch(it -> !it.sites().contains(site()))) {
+            return askAbroad(wanted.get(0).sites().get(0));
+        }
+        Stream<NodeRef> holders =
+                wanted.stream().flatMap(it -> it.candidatesIn(site()).stream()).map(Holder::node);
+        return Async.bestEffort(Async.map(
+                Stream.concat(holders, bystandersIn(site(), store.access().seeds()))
+                        .toList(),
+                node -> exchange(node, false)));
+    }
+
+    /** A retired site can tell no other where its catalog has gone, and has yet to be told that it is retired. It speaks only for itself. */
+    private CompletableFuture<Void> askAbroad(String site) {
+        Stream<NodeRef> holders = charter().catalogs().stream()
+                .flatMap(it -> it.candidatesIn(site).stream())
+                .map(Holder::node)
+                .distinct();
+        return Async.bestEffort(Async.map(
+                Stream.concat(holders, bystandersIn(site, List.of())).toList(),
+                node -> call(node, new NodeCalls.Successors(List.of(), false))
+                        .thenAccept(theirs -> store.charters()
+                                .learnHolders(theirs.holders().stream()
+                                        .filter(it -> it.site().equals(site))
+                                        .toList()))));
+    }
+
+    private Stream<NodeRef> bystandersIn(String site, List<String> seeds) {
+        List<String> all = Stream.concat(seeds.stream(), store.directory().knownAddressesIn(site))
                 .distinct()
                 .toList();
-        Stream<NodeRef> bystanders = others.isEmpty()
-                ? Stream.empty()
-                : Stream.generate(() -> anyOf(others))
-                        .limit(BYSTANDERS)
-                        .map(address -> new NodeRef(address, site(), "", "", address));
-        Stream<NodeRef> holders = charter().catalogs().stream()
-                .filter(it -> it.id() == id)
-                .flatMap(it -> it.candidatesIn(site()).stream())
-                .map(Holder::node);
-        return Async.bestEffort(Async.map(Stream.concat(holders, bystanders).toList(), node -> exchange(node, false)));
+        return Stream.generate(() -> anyOf(all))
+                .limit(all.isEmpty() ? 0 : BYSTANDERS)
+                .map(address -> new NodeRef(address, site, "", "", address));
     }
 
     /** Another site can follow this one's catalog only once it knows where that is, so it has to be told. */
@@ -125,14 +146,14 @@ public final class CatalogHolders {
 
     /** Each then knows all successors that the other did. */
     public CompletableFuture<Void> exchange(NodeRef node, boolean mustKeep) {
+        return call(node, new NodeCalls.Successors(charter().successors(), mustKeep))
+                .thenAccept(theirs -> store.charters().learnHolders(theirs.holders()));
+    }
+
+    private CompletableFuture<NodeCalls.Successors> call(NodeRef node, NodeCalls.Successors own) {
         return store.quorums()
                 .peers()
-                .call(
-                        node,
-                        NodeCalls.SUCCESSORS,
-                        new NodeCalls.Successors(charter().successors(), mustKeep),
-                        store.limits().callTimeout())
-                .thenAccept(theirs -> store.charters().learnHolders(theirs.holders()));
+                .call(node, NodeCalls.SUCCESSORS, own, store.limits().callTimeout());
     }
 
     private static long seatsOf(List<Holder> holders) {
