@@ -5,6 +5,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.RangePass;
@@ -94,12 +95,29 @@ public final class LostShards {
 
     private CompletableFuture<Void> audit(String table, Set<Long> groups) {
         return catalog.load(table)
-                .thenCompose(facts -> Async.forEach(readable(facts), 1, it -> audit(table, it, groups)))
+                .thenCompose(facts -> {
+                    if (mayBecomeReadable(facts)) {
+                        putOff(table, groups);
+                    }
+                    return Async.forEach(readable(facts), 1, it -> audit(table, it, groups));
+                })
                 .exceptionally(failure -> {
                     PeriodicTask.reportIfBug(ports, table, failure);
-                    unfinished.computeIfAbsent(table, first -> new TreeSet<>()).addAll(groups);
+                    putOff(table, groups);
                     return null;
                 });
+    }
+
+    private void putOff(String table, Set<Long> groups) {
+        unfinished.computeIfAbsent(table, first -> new TreeSet<>()).addAll(groups);
+    }
+
+    /** Until a table that has ended is dropped, a deletion that retains it may still be on its way. */
+    private static boolean mayBecomeReadable(TableFacts facts) {
+        List<Integer> readable =
+                readable(facts).stream().map(TableIncarnation::number).toList();
+        return facts.incarnations().stream()
+                .anyMatch(it -> !readable.contains(it.number()) && !it.hasDeletionAt(Step.DROPPED));
     }
 
     private CompletableFuture<?> audit(String table, TableIncarnation incarnation, Set<Long> groups) {
