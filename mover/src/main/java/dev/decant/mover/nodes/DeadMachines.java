@@ -104,13 +104,20 @@ public final class DeadMachines {
                             "nowhere-to-go",
                             "the catalog's replicas have nowhere to go: start an empty node of its ring for each dead one, and name them as spares"));
         }
-        return recordAll(successors)
-                .thenCompose(named -> recordAll(successors.stream()
+        List<Holder> named = Stream.concat(
+                        successors.stream(),
+                        new ReplicaPlanner(after.withHolders(successors), Set.of())
+                                .next().stream()
+                                        .filter(it -> it.passesOverGivenUp(after))
+                                        .map(it -> it.named(store)))
+                .toList();
+        return recordAll(named)
+                .thenCompose(noted -> recordAll(successors.stream()
                         .filter(it -> isStillAwaited(it, found))
                         .map(Holder::admit)
                         .toList()))
-                .thenApply(recorded ->
-                        successors.stream().map(Holder::node).distinct().toList());
+                .thenApply(
+                        recorded -> named.stream().map(Holder::node).distinct().toList());
     }
 
     private List<Holder> namedByWord(SiteSurvey survey) {

@@ -64,8 +64,8 @@ final class OtherCatalogs {
         }
         List<Succession> words = new ReplicaPlanner(survey, Set.of())
                 .next().stream()
-                        .filter(it ->
-                                it.isByWord() && Group.isCatalog(it.from().id().group()))
+                        .filter(it -> it.isByWord() || it.passesOverGivenUp(found))
+                        .filter(it -> Group.isCatalog(it.from().id().group()))
                         .toList();
         return Async.map(words, it -> Async.bestEffort(name.apply(it))).thenAccept(named -> {});
     }

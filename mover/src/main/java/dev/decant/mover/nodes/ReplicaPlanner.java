@@ -91,6 +91,9 @@ final class ReplicaPlanner {
         seats.stream().filter(this::needsWord).forEach(this::giveWord);
         Set<PlannedNode> needed = drainsThatMustWait();
         needed.forEach(it -> it.takes = !survey.isDown(it.ref));
+        seats.stream()
+                .filter(this::hasLostItsSuccessor)
+                .forEach(seat -> placeFor(seat, true).ifPresent(to -> propose(seat, to, false)));
         List<Seat> leaving = seats.stream()
                 .filter(it -> it.node().isLeaving() && survey.othersVote(it.group.group, it.number))
                 .toList();
@@ -198,6 +201,15 @@ final class ReplicaPlanner {
         } else {
             proposed.add(new Succession(seat.holder(), seat.holder().node(), 0, true));
         }
+    }
+
+    /** The neighbours' joins may be waiting for one that had begun. A later one needs no word, as it joins through their predecessor. */
+    private boolean hasLostItsSuccessor(Seat seat) {
+        return !seat.holder().admitted()
+                && seat.group.canMove()
+                && (seat.node().stage.isRemoved() || seat.node().isDead)
+                && !survey.hasVoter(seat.group.group, seat.number)
+                && !survey.othersVote(seat.group.group, seat.number);
     }
 
     /** Also for a successor that has died on its way. One that is alive is left to arrive first. */

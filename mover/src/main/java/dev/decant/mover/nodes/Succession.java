@@ -7,6 +7,7 @@ import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
+import dev.decant.store.format.Standing;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,6 +23,11 @@ public record Succession(Holder from, NodeRef to, long bytes, boolean isByWord) 
     Holder successor(StoreClient store) {
         Holder named = named(store);
         return isByWord && named.equals(from) ? named.admit() : named;
+    }
+
+    /** Whether it passes over a successor that never voted, and whose node has been given up. */
+    boolean passesOverGivenUp(SiteSurvey survey) {
+        return !isByWord && !from.admitted() && survey.stageOf(from.node()) == Standing.Stage.GIVEN_UP;
     }
 
     Holder named(StoreClient store) {

@@ -81,7 +81,7 @@ final class Join {
                     List<Holder> chosen = latestBegun(others, heard);
                     return (core.context().isAdmitted(view) || isOut(self, heard)
                                     ? Async.done()
-                                    : prepareToSucceed(view, chosen))
+                                    : prepareToSucceed(view, chosen, isAbandoned(view, heard)))
                             .thenApply(ready -> chosen);
                 });
     }
@@ -105,14 +105,23 @@ final class Join {
                         && it.voice().terms().get(id.seat()).rank() == id.rank());
     }
 
+    /** Whether an earlier successor has ended the seat's vote, and does not vote itself. If it is lost, no neighbour can join before this one begins. */
+    private boolean isAbandoned(Group view, List<Answer<?>> heard) {
+        long admitted = view.admitted(self.site(), self.seat()).id().rank();
+        return heard.stream().anyMatch(it -> it.voice().terms().get(self.seat()).rank() > admitted)
+                && heard.stream()
+                        .noneMatch(it ->
+                                it.from().seat() == self.seat() && it.voice().voting());
+    }
+
     /** A successor's term ends its predecessor's vote. So it first gets the rows, and begins only while the others vote. */
-    private CompletableFuture<Void> prepareToSucceed(Group view, List<Holder> neighbours) {
+    private CompletableFuture<Void> prepareToSucceed(Group view, List<Holder> neighbours, boolean isAbandoned) {
         Holder source = neighbours.isEmpty() ? view.admitted(self.site(), self.seat()) : neighbours.get(0);
         return ping(source)
                 .thenCompose(this::takeAllOf)
                 .thenCompose(taken -> allVote(neighbours))
                 .thenAccept(vote -> {
-                    if (!vote) {
+                    if (!vote && !isAbandoned) {
                         throw new Unavailable("it takes over only while both of its neighbours vote");
                     }
                     if (sharesItsNode()) {
