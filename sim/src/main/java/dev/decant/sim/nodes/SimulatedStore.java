@@ -236,7 +236,7 @@ public final class SimulatedStore extends Backend {
             }
         }
         return trios.all().stream()
-                .filter(Trio::waitsForTheDead)
+                .filter(it -> it.waitsForTheDead(operator.canReplaceIn(it)))
                 .map(it -> it + " has no quorum without the dead")
                 .findFirst()
                 .orElse("");

@@ -64,7 +64,10 @@ public final class StoreOperator {
             if (!out.isEmpty() && trio.votingSeats().count() < 2) {
                 // No mover of a retired site runs, so there a new machine takes the dead one's name. So it does in a
                 // trial cluster.
-                if (trio.seats() < Group.FULL_SEATS || store.isFenced(trio.site())) {
+                boolean revives = trio.seats() < Group.FULL_SEATS || store.isFenced(trio.site());
+                if (revives
+                        && (!canReplaceIn(trio)
+                                || out.stream().anyMatch(it -> it.node().isDead()))) {
                     out.forEach(it -> it.node().revive());
                 } else {
                     provideSpares(trio);
@@ -86,6 +89,11 @@ public final class StoreOperator {
         store.nodes().stream()
                 .filter(node -> store.isFenced(node.site()))
                 .forEach(node -> node.machine().accept(node.node()::goOn));
+    }
+
+    /** In a retired site only the catalog can change machines, as that needs no mover. */
+    boolean canReplaceIn(Trio trio) {
+        return !store.isFenced(trio.site()) || Group.isCatalog(trio.group());
     }
 
     /** A group was founded on removed nodes that never heard of it, and too few of its replicas are left to show that. */

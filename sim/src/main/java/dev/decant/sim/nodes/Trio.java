@@ -132,10 +132,13 @@ public final class Trio {
         return hasVoted;
     }
 
-    boolean waitsForTheDead() {
+    /** A node that has been removed votes no more than a dead one. */
+    boolean waitsForTheDead(boolean orTheRemoved) {
         return hasVoted
                 && votingSeats().count() < Math.min(2, seats())
-                && members.stream().anyMatch(it -> it.node().isDead() && !isSuperseded(it));
+                && members.stream()
+                        .anyMatch(it ->
+                                (orTheRemoved ? it.node().isOut() : it.node().isDead()) && !isSuperseded(it));
     }
 
     boolean isReadable(Shard shard) {
