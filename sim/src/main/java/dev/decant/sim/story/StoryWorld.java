@@ -22,7 +22,7 @@ record StoryWorld(
 
     private record StoryLimits(int logBacklog, Duration roundRest, Duration epochLength) implements Limits {}
 
-    private record NodeLimits(long logBytes, int leastFileBytes) implements StoreLimits {}
+    private record NodeLimits(long logBytes, int leastFileBytes, int pageBytes) implements StoreLimits {}
 
     static StoryWorld of(long seed, StoryCommand deploy) {
 
@@ -50,7 +50,8 @@ record StoryWorld(
     private static World empty(long seed, List<String> sites, StoryCommand deploy) {
         NodeLimits limits = new NodeLimits(
                 deploy.number("log-bytes", Integer.MAX_VALUE),
-                deploy.number("file-bytes", StoreLimits.STANDARD.leastFileBytes()));
+                deploy.number("file-bytes", StoreLimits.STANDARD.leastFileBytes()),
+                deploy.number("page-bytes", StoreLimits.STANDARD.pageBytes()));
         return new World(seed, sites, SimulatedStore.Shape.of(Group.FULL_SEATS, limits));
     }
 

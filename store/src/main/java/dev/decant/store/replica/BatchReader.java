@@ -102,7 +102,10 @@ final class BatchReader {
 
     private void echo(LogChunk chunk, List<RowHead> heads, LogVector end) {
         if (chunk.echo().isPresent() ? !chunk.isEchoWithin(since) : !heads.isEmpty()) {
-            echoes.add(chunk.echo().isPresent() ? chunk : LogChunk.echoing(chunk.shard(), heads, end, LogVector.EMPTY));
+            echoes.add(
+                    chunk.echo().isPresent()
+                            ? chunk.through(end)
+                            : LogChunk.echoing(chunk.shard(), heads, end, LogVector.EMPTY));
             room -= Commit.weight(chunk);
         }
     }

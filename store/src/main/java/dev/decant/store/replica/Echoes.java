@@ -14,8 +14,11 @@ import java.util.stream.Stream;
 final class Echoes {
     private final PeerCalls.Batch batch;
     private final List<LogChunk> entries;
+    private final List<LogChunk> logged = new ArrayList<>();
+    private final RecentEchoes lately;
 
-    Echoes(PeerCalls.Batch batch) {
+    Echoes(PeerCalls.Batch batch, RecentEchoes lately) {
+        this.lately = lately;
         this.batch = batch;
         this.entries = new ArrayList<>(batch.echoes());
     }
@@ -41,12 +44,17 @@ final class Echoes {
         }
         for (LogChunk chunk : entries) {
             LogChunk.Echo echo = chunk.echo().orElseThrow();
-            if (!commit.covers(echo.of()) && Safeguard.SEALED_ENTRIES_ECHO.holds()) {
-                // It must name a vector that this replica covers, or two that never come to cover it would echo for
-                // ever.
-                LogVector of = batch.reaches().covers(echo.of()) ? echo.of() : batch.reaches();
-                commit.echo(LogChunk.echoing(chunk.shard(), chunk.heads(), of, echo.lost()));
+            if (!echo.isKnownTo(commit::covers) && Safeguard.SEALED_ENTRIES_ECHO.holds()) {
+                lately.newsIn(chunk).ifPresent(news -> {
+                    commit.echo(news);
+                    logged.add(news);
+                });
             }
         }
+    }
+
+    /** Once that commit is synced. */
+    void remember() {
+        logged.forEach(lately::add);
     }
 }

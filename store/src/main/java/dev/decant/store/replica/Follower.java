@@ -33,6 +33,7 @@ final class Follower {
     private final Links links;
     private final Coverage coverage;
     private final Comparisons comparisons;
+    private final RecentEchoes echoed = new RecentEchoes();
     private final Map<ReplicaId, Goal> goals = new TreeMap<>();
 
     Follower(Core core, Links links, Coverage coverage) {
@@ -77,7 +78,7 @@ final class Follower {
         Intake intake = new Intake(core, links, sender);
         List<Intake.Entry> bare = new ArrayList<>();
         batch.changes().forEach(some -> bare.addAll(Intake.entries(some.shard(), some.origin(), some.heads())));
-        Echoes echoes = new Echoes(rest);
+        Echoes echoes = new Echoes(rest, echoed);
         List<Changes> changes = batch.changes();
         boolean[] isAdopted = {false};
         CompletableFuture<Void> stored = intake.sift(bare).thenCompose(sifted -> {
@@ -103,7 +104,8 @@ final class Follower {
                 stored.thenCompose(done -> turn)
                         .thenCompose(done -> isAdopted[0]
                                 ? Async.done()
-                                : adopt(sender, rest, List.of(), Duration.ZERO, echoes::log)));
+                                : adopt(sender, rest, List.of(), Duration.ZERO, echoes::log))
+                        .thenRun(echoes::remember));
     }
 
     private boolean isHurried(Duration grace) {

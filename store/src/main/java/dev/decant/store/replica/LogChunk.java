@@ -7,6 +7,7 @@ import dev.decant.store.format.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Entries at consecutive positions of one log, which one sync made for one shard. They share a record on the disk.
@@ -29,19 +30,40 @@ record LogChunk(
      *
      * @param of whoever covers it has these entries in its own log
      * @param lost the positions up to which the other log had dropped this shard's entries
+     * @param path where the logs that they have come through have them. To reach any one of these is as good as to cover {@code of}
      */
-    record Echo(@Tag(1) LogVector of, @Tag(2) LogVector lost) {}
+    record Echo(
+            @Tag(1) LogVector of,
+            @Tag(2) LogVector lost,
+            @Tag(64) Optional<LogVector> path) {
+        /** Whether a replica has these entries, by a test of what it covers. */
+        boolean isKnownTo(Predicate<LogVector> covers) {
+            LogVector way = path.orElse(LogVector.EMPTY);
+            return covers.test(of) || way.logs().stream().anyMatch(log -> covers.test(LogVector.of(log, way.at(log))));
+        }
+    }
 
     LogChunk(Shard shard, Origin origin, long micros, List<RowHead> heads) {
         this(shard, origin, micros, heads, Optional.empty());
     }
 
     static LogChunk echoing(Shard shard, List<RowHead> heads, LogVector of, LogVector lost) {
-        return new LogChunk(shard, Origin.REPEATED, 0, heads, Optional.of(new Echo(of, lost)));
+        return new LogChunk(shard, Origin.REPEATED, 0, heads, Optional.of(new Echo(of, lost, Optional.empty())));
     }
 
     boolean isEchoWithin(LogVector vector) {
-        return echo.isPresent() && vector.covers(echo.get().of);
+        return echo.isPresent() && echo.get().isKnownTo(vector::covers);
+    }
+
+    /** An echo, as it leaves a log that has it there. */
+    LogChunk through(LogVector position) {
+        Echo old = echo.orElseThrow();
+        Optional<LogVector> path = Optional.of(old.path.orElse(LogVector.EMPTY).raise(position));
+        return new LogChunk(shard, origin, micros, heads, Optional.of(new Echo(old.of, old.lost, path)));
+    }
+
+    LogChunk withHeads(List<RowHead> fewer) {
+        return new LogChunk(shard, origin, micros, fewer, echo);
     }
 
     /** The same entries, logged at that time, in chunks of the size that a log has. */
@@ -58,14 +80,9 @@ record LogChunk(
     LogChunk above(long floor) {
         return floor == 0
                 ? this
-                : new LogChunk(
-                        shard,
-                        origin,
-                        micros,
-                        heads.stream()
-                                .filter(it -> it.version().micros() > floor)
-                                .toList(),
-                        echo);
+                : withHeads(heads.stream()
+                        .filter(it -> it.version().micros() > floor)
+                        .toList());
     }
 
     int size() {
