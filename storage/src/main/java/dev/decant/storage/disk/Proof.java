@@ -31,6 +31,9 @@ final class Proof implements AutoCloseable {
     /** Where the note is, of its two places, or zero. */
     private static final int NOTE = 24;
 
+    /** When its file last changed, or zero from an earlier release. No copy keeps that time, and stores into the page leave it alone. */
+    static final int STAMP = 32;
+
     private static final int FIRST_NOTE = 256;
     private static final int SECOND_NOTE = 512;
     private static final int BOOT = 768;
@@ -47,6 +50,18 @@ final class Proof implements AutoCloseable {
             putBytes(BOOT, boot);
         }
         putBytes(FOLDER, dataFolder.toString().getBytes(UTF_8));
+    }
+
+    /** Nothing but the mapped page may be written afterwards. */
+    void stamp(long fileChangedAt) {
+        set(STAMP, fileChangedAt);
+    }
+
+    /** A copy may be as old as the disk that it came back with. */
+    void dropNoteIfCopied(long fileChangedAt) {
+        if (word(STAMP) != 0 && word(STAMP) != fileChangedAt) {
+            dropNote();
+        }
     }
 
     static String dataFolderIn(ByteBuffer page) {

@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,8 +89,12 @@ public final class Proofs {
                 while (channel.size() < Proof.BYTES) {
                     channel.write(ByteBuffer.allocate(Proof.BYTES - (int) channel.size()), channel.size());
                 }
+                long changedAt = changedAt(file);
                 ByteBuffer page = channel.map(FileChannel.MapMode.READ_WRITE, 0, Proof.BYTES);
                 Proof proof = new Proof(page, boot, owner, () -> release(file, channel));
+                proof.dropNoteIfCopied(changedAt);
+                // The first stores through a mapping may have moved that time.
+                proof.stamp(changedAt(file));
                 OPEN.add(file);
                 return proof;
             } catch (IOException | RuntimeException e) {
@@ -96,6 +102,10 @@ public final class Proofs {
                 throw e;
             }
         }
+    }
+
+    private static long changedAt(Path file) throws IOException {
+        return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
     }
 
     void drop(ReplicaId replica, Path dataFolder) {

@@ -1,19 +1,27 @@
 package dev.decant.storage.disk;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 
 /** Checks one file after another, so that rows which nobody reads do not rot on all their replicas unnoticed. */
 final class Scrubber {
     private static final Duration SHORTEST_ROUND = Duration.ofSeconds(30);
     private static final Duration LONGEST_ROUND = Duration.ofDays(14);
     private static final long SMALL_BYTES = 128 << 20;
+    private static final long BYTES_OF_TWO_BLOCKS = 128 << 10;
     private static final Duration LONGEST_REST = Duration.ofHours(1);
     private static final Duration LONGEST_DELAY = Duration.ofMinutes(5);
 
@@ -80,6 +88,7 @@ final class Scrubber {
             try (SstFileReader reader = new SstFileReader(database.rowOptions())) {
                 reader.open(database.folder() + file);
                 reader.verifyChecksum();
+                seekInto(reader, rocks);
             } catch (RocksDBException e) {
                 // Unless a compaction has deleted it meanwhile.
                 if (files().contains(file)) {
@@ -87,6 +96,31 @@ final class Scrubber {
                 }
             }
         });
+    }
+
+    /**
+     * A file that has another's whole content agrees with itself. Only the database knows which checksums it should have, so it reads
+     * one block: not the first, which an ingest leaves in the cache.
+     */
+    private void seekInto(SstFileReader file, RocksDB rocks) throws RocksDBException {
+        byte[] key = {};
+        try (ReadOptions options = new ReadOptions();
+                SstFileReaderIterator rows = file.newIterator(options.setFillCache(false))) {
+            long passed = 0;
+            for (rows.seekToFirst(); rows.isValid() && passed < BYTES_OF_TWO_BLOCKS; rows.next()) {
+                key = rows.key();
+                passed += key.length + rows.value().length;
+            }
+        }
+        for (ColumnFamilyHandle column : database.handles()) {
+            try (Slice after = new Slice(Arrays.copyOf(key, key.length + 1));
+                    ReadOptions options = new ReadOptions();
+                    RocksIterator rows = rocks.newIterator(
+                            column, options.setIterateUpperBound(after).setFillCache(false))) {
+                rows.seek(key);
+                rows.status();
+            }
+        }
     }
 
     private long bytes() {

@@ -587,6 +587,12 @@ class DamagedFilesTest {
     private Outcome after(Harm harm) throws IOException {
         Machine.copy(folder.resolve("whole"), machine.replica());
         Machine.copy(folder.resolve("proofs"), machine.memory);
+        // Without its stamp a copy passes for the proof itself, as an earlier release left it.
+        for (String name : Folders.names(machine.memory)) {
+            try (FileChannel proof = FileChannel.open(machine.memory.resolve(name), StandardOpenOption.WRITE)) {
+                proof.write(ByteBuffer.allocate(Long.BYTES), Proof.STAMP);
+            }
+        }
         harm.apply();
         Outcome first = judge();
         assertThat(judge()).isEqualTo(first);

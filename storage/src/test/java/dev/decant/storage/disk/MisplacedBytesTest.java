@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskFailure;
@@ -83,7 +82,7 @@ class MisplacedBytesTest {
         Throwable found = catchThrowable(
                 () -> machine.files(".*\\.sst").forEach(any -> disk.scrubber().checkNext()));
 
-        assumeTrue(found != null, "expected to fail: the scrubber checks a file only against itself");
+        assertThat(found).isNotNull();
         assertThat(machine.failure.join().kind()).isEqualTo(DiskFailure.Kind.DAMAGED);
     }
 
@@ -135,8 +134,7 @@ class MisplacedBytesTest {
             Files.copy(copy, proof, COPY_ATTRIBUTES, REPLACE_EXISTING);
         }
 
-        assumeTrue(
-                machine.open().proof().isEmpty(), "expected to fail: nothing tells a copy from the machine's memory");
+        assertThat(machine.open().proof()).isEmpty();
     }
 
     @Test
