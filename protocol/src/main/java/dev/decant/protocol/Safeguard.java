@@ -205,6 +205,10 @@ public enum Safeguard {
     NEW_SITE_COVERS,
     /** A site counts until the store exchanges nothing with it. {@code SiteFacts} */
     FENCE_BEFORE_RETIRING,
+    /** A fence waits out the nodes' leases even if all that are listed have heard of it. {@code LeasedFence} */
+    FENCE_OUTWAITS_LEASES,
+    /** A seal goes to another site only under the node's lease on the list of sites. {@code Core} */
+    SEALS_UNDER_LEASE,
     /** In any of the sites that remain. {@code SiteFacts} */
     EVERY_SITE_FENCES;
 

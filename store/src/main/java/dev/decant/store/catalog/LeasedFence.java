@@ -75,7 +75,10 @@ record LeasedFence(StoreClient store, CatalogStore catalog) implements SiteFence
                             < group.quorum()) {
                         throw new Unavailable("a quorum of the catalog's nodes to note the fence");
                     }
-                    return told.size() == nodes.size() ? Async.done() : leasesOver;
+                    // Even if all have answered: one that is listed only now may hold a lease already.
+                    return told.size() < nodes.size() || Safeguard.FENCE_OUTWAITS_LEASES.holds()
+                            ? leasesOver
+                            : Async.done();
                 });
     }
 

@@ -1,7 +1,9 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.Peers;
@@ -70,6 +72,13 @@ record Core(
 
     boolean isSitesOwnCatalog() {
         return Group.isCatalog(state.group()) && state.group() != Group.CATALOG;
+    }
+
+    /** Asked after the seals were read. A retired site keeps its old views, so a later purge must never reach it. */
+    void requireMayTellSeals(String site, boolean hasAny) {
+        if (hasAny && !roster().hears(site) && Safeguard.SEALS_UNDER_LEASE.holds()) {
+            throw new Unavailable("site " + site + " may have been retired");
+        }
     }
 
     boolean isFar(String site) {

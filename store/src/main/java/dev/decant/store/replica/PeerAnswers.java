@@ -28,8 +28,19 @@ final class PeerAnswers {
                 PeerCalls.PING,
                 (site, nothing) -> CompletableFuture.completedFuture(
                         new PeerCalls.Position(core.state().vector())));
-        handlers.on(PeerCalls.FETCH, (site, fetch) -> core.read(snapshot -> fetch(snapshot, fetch)));
-        handlers.on(PeerCalls.COMPARE, (site, compare) -> core.read(snapshot -> compare(snapshot, compare)));
+        handlers.on(
+                PeerCalls.FETCH,
+                (site, fetch) -> core.read(snapshot -> fetch(snapshot, fetch)).thenApply(fetched -> {
+                    core.requireMayTellSeals(site, !fetched.seals().isEmpty());
+                    return fetched;
+                }));
+        handlers.on(
+                PeerCalls.COMPARE,
+                (site, compare) -> core.read(snapshot -> compare(snapshot, compare))
+                        .thenApply(compared -> {
+                            core.requireMayTellSeals(site, compared.sealed());
+                            return compared;
+                        }));
         handlers.on(PeerCalls.FILLS, (site, ask) -> CompletableFuture.completedFuture(fills(ask)));
     }
 

@@ -96,6 +96,13 @@ final class StreamSender {
     }
 
     private CompletableFuture<Batch> read(LogVector since, String site, boolean bare) {
+        return readPage(since, site, bare).thenApply(batch -> {
+            core.requireMayTellSeals(site, !batch.seals().isEmpty());
+            return batch;
+        });
+    }
+
+    private CompletableFuture<Batch> readPage(LogVector since, String site, boolean bare) {
         ReplicaState state = core.state();
         LogVector vector = state.vector();
         if (since.covers(state.trimmed())
