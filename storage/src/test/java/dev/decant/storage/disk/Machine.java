@@ -28,7 +28,9 @@ final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
 
     Machine(Path folder, long memoryBytes) throws IOException {
         this.data = folder.resolve("data");
-        this.memory = Files.createDirectories(folder.resolve("shm"));
+        // On a disk, a store into a mapped page that has been written back moves the file's time, and so voids its
+        // proof.
+        this.memory = Files.createTempDirectory(Path.of("/dev/shm"), "proofs");
         this.memoryBytes = memoryBytes;
         disks = disksOf("n1", data);
     }
@@ -109,5 +111,10 @@ final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
     public void close() {
         disks.close();
         loop.shutdown();
+        try {
+            Folders.deleteAll(memory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

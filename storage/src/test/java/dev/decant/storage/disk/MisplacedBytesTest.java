@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -142,6 +143,8 @@ class MisplacedBytesTest {
         await(disk.close());
         writeAndPutTheDiskBack();
         byte[] whole = Files.readAllBytes(proofFile());
+        // Or it would be refused as a copy, whatever it holds.
+        Arrays.fill(whole, Proof.STAMP, Proof.STAMP + Long.BYTES, (byte) 0);
 
         for (int at : List.of(0, 7, 8, 15, 16, 23, 30, 31, 256, 259, 260, 768, 771, 772, 1024, 1028)) {
             byte[] flipped = whole.clone();
