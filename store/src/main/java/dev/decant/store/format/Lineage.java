@@ -46,13 +46,30 @@ public record Lineage(@Tag(1) List<Part> parts) {
     public LogVector of(String storage, HashRange range) {
         LogVector least = LogVector.EMPTY;
         long next = range.from();
-        for (Part part : parts) {
-            if (next < range.to() && part.range().contains(next) && part.storage.equals(storage)) {
+        for (int i = firstPartOf(storage);
+                i < parts.size() && parts.get(i).storage.equals(storage);
+                i++) {
+            Part part = parts.get(i);
+            if (next < range.to() && part.range().contains(next)) {
                 least = next == range.from() ? part.vector : least.lower(part.vector);
                 next = part.range().to();
             }
         }
         return next < range.to() ? LogVector.EMPTY : least;
+    }
+
+    /** Or where it would be. Each move of a table adds a storage, and whole lineages are compared storage by storage. */
+    private int firstPartOf(String storage) {
+        int from = 0;
+        for (int to = parts.size(); from < to; ) {
+            int middle = (from + to) >>> 1;
+            if (parts.get(middle).storage.compareTo(storage) < 0) {
+                from = middle + 1;
+            } else {
+                to = middle;
+            }
+        }
+        return from;
     }
 
     public boolean covers(Lineage other) {
