@@ -3,7 +3,7 @@
 const {fs, dir, east, west, execFileSync, spawnSync, must, promise, now, write} = require('./lib');
 const {release, ready, same, answer, contents, reaches, move, keys} = require('./lib-upgrade');
 const {filled, history} = require('./lib-history'), {within} = require('./lib-returning-node');
-const old = (...args) => execFileSync(`${release('321ddb68')}/decant`, [...args, '--dir', dir], {stdio: 'pipe'});
+const old = (...args) => execFileSync(`${release(process.env.FROM_COMMIT ?? '321ddb68')}/decant`, [...args, '--dir', dir], {stdio: 'pipe'});
 const JARS = `${dir}/lib/this-release`, MOVERS_PORT = 8280, PATCH = {'content-type': 'application/merge-patch+json'};
 
 /** The process's next start is on this checkout's jars, with the configuration that the earlier release wrote. */

@@ -103,4 +103,4 @@ async function copyOf(original, name, port) {
   return {...server, signal: signal => child.kill(signal)};
 }
 
-module.exports = {get earlier() { return release('8daf97dd'); }, release, ready, copyOf, fillClientTables, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};
+module.exports = {get earlier() { return release(process.env.FROM_COMMIT ?? '8daf97dd'); }, release, ready, copyOf, fillClientTables, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};

@@ -3,7 +3,7 @@
 // and once the move shows `erased`, no node's files may hold them. PARTS chooses among the parts below, with commas between them.
 'use strict';
 const {fs, crypto, spawnSync, cluster, of, sleep, say, must, range, kill, start, reboot, starting, command} = require('../lib');
-const {check, checkLogs, sites, ask, insist, isDefinite, reserve, list, eventually} = require('./lib-record');
+const {check, checkLogs, servers, sites, ask, insist, isDefinite, reserve, list, eventually} = require('./lib-record');
 const {verb, freeze, restart, rebuilt, becomes} = require('./lib-storm');
 const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('./lib-letter');
 
@@ -272,6 +272,22 @@ const PARTS = {
     say('it returns:', (await command(starting(node))).said);
     await sleep(30);
     await staysDeleted(t, 'after a removed node is back');
+  },
+
+  /** A site that has missed the deletions is retired while the move waits for it, and is then heard again. No part can follow this one. */
+  async 'retired-site'() {
+    const t = await filled();
+    await t.write('put', range(20).map(secret), west);
+    await repair(t);
+    await inACut(async () => {
+      await t.deleteAll();
+      await age();
+      const it = await collecting(t);
+      delete servers[west];
+      await gets(202, 'a retirement', insist(() => ask(east, 'POST', '/v1/retirements', {sites: [west]})));
+      await it.erased('after a retirement');
+    });
+    await staysDeleted(t, 'after a retirement');
   },
 };
 

@@ -47,7 +47,8 @@ async function agreedStates() {
   return new Map([...expected, ...scans[0]]);
 }
 
-const play = (name, usualFaults = Object.keys({...FAULTS, ...CHANGES})) => probe(name, async () => {
+const play = (name, usualFaults = Object.keys({...FAULTS, ...CHANGES}), prepare = () => {}) => probe(name, async () => {
+  await prepare();
   const faults = env.FAULTS?.split(',') ?? usualFaults;
   const checkFeeds = run.has('feeds') && await openFeeds(run);
   if (run.has('some-sites')) await addPlacementsInSomeSites();

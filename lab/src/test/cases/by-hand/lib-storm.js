@@ -156,6 +156,51 @@ const RACK_FAULTS = {
   },
 };
 
+/** One of a replica's files gets a flipped byte or a blank sector, is cut short, or goes. */
+function harmAFile(node) {
+  const kind = pick(['*.sst', '*.sst', '*.log', 'MANIFEST-*']);
+  const file = pick(spawnSync('find', [`${node.dataDir}/replicas`, '-name', kind, '-size', '+1k']).stdout.toString().split('\n').filter(Boolean));
+  const overwrite = (at, bytes) => { const fd = fs.openSync(file, 'r+'); fs.writeSync(fd, bytes, 0, bytes.length, at); fs.closeSync(fd); };
+  const harms = {flip: at => overwrite(at, Buffer.from([~fs.readFileSync(file)[at]])), blank: at => overwrite(at, Buffer.alloc(512)), cut: at => fs.truncateSync(file, at), remove: () => fs.rmSync(file)};
+  const harm = pick(Object.keys(harms));
+  try {
+    harms[harm](Math.floor(between(0, fs.statSync(file).size - 512)));
+    say(harm, file);
+  } catch { /* There is none, or a compaction has deleted it. */ }
+}
+const limited = (processes, limit, value) => on(`limit-${limit}`, processes, async () => {
+  const prlimit = (p, ...words) => alive(p) && spawnSync('prlimit', ['--pid', `${now(p).pid}`, ...words]).stdout.toString().trim();
+  const usual = processes.map(p => prlimit(p, `--${limit}`, '--output=SOFT', '--noheadings'));
+  processes.forEach(p => prlimit(p, `--${limit}=${value}:`));
+  await rest(2, 15);
+  processes.forEach((p, i) => prlimit(p, `--${limit}=${usual[i]}:`));
+  await Promise.all(processes.map(caughtUp));
+});
+const someOfASite = (...roles) => { const site = pick(sites()); return free(...roles).filter(p => p.site === site && chance(0.6)); };
+
+/** Played only if they are named. `power` needs the disks of lib-power.js. */
+const ODD_FAULTS = {
+  rot: () => onADisk('rot', async node => {
+    if (chance(0.5)) harmAFile(node);
+    await dieWithACopy(node);
+    await restart(node, () => harmAFile(node));
+    await on('read-without', [neighbourOf(node)], p => freeze(p, () => rest(2, 5)));
+    // By then a small replica has checked all its files.
+    await sleep(35);
+    await caughtUp(node);
+  }),
+  'short-writes': () => limited(someOfASite('storage'), 'fsize', pick([1000, 100e3, 1e6])),
+  'no-descriptors': () => limited(someOfASite('storage', 'server', 'mover'), 'nofile', 20),
+  'one-way-cut': () => { const from = pick(sites()); return link('cut', from, '--to', pick(sites().filter(it => it !== from))); },
+  hold: () => on('hold', [pick(sites())], site => ask(site, 'POST', '/v1/background/hold', {for: pick(['2s', '8s', '15s'])})),
+  power: () => {
+    const site = pick(sites());
+    return on('power', [`a disk of ${site}`, ...running('storage', 'server', 'mover').filter(p => p.site === site)], async () => {
+      await Promise.all((await require('../lib-power').cutPower([site])).map(p => restart(p, () => {})));
+    });
+  },
+};
+
 const CHANGES = {
   /** Other faults may hit the node while it drains. */
   async drain() {
@@ -209,7 +254,7 @@ async function storm(names, isOn) {
       for (const end = clock() + 15e3; tally.moves === moves && clock() < end;) await sleep(0.2);
     }
   };
-  await Promise.all([...range(2).map(() => lane({...FAULTS, ...RACK_FAULTS})), lane(CHANGES)]);
+  await Promise.all([...range(2).map(() => lane({...FAULTS, ...RACK_FAULTS, ...ODD_FAULTS})), lane(CHANGES)]);
   for (const p of running('storage', 'server', 'mover')) check('no process ends by itself', alive(p), p.name);
 }
 
