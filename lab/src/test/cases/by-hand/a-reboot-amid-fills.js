@@ -1,8 +1,14 @@
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring
-// Under writes, a node reboots while a hundred tables are being filled into its groups. It votes within 10 s of its start.
+// Under writes, a node reboots while a hundred tables are being filled into its groups. It votes, and is ready, within 10 s of its start.
 'use strict';
 const {of, east, sleep, must, range, say, noise, call, until, create, write, kill, reboot, start, probe, promise} = require('../lib');
 const {waitsFor} = require('../lib-returning-node');
+
+async function votes(node) {
+  const metrics = await fetch(`${node.url}/metrics`).then(reply => reply.text()).catch(() => '');
+  const gauge = name => Number(metrics.match(new RegExp(`^decant_storage_${name}\\b\\S* (\\S+)`, 'm'))?.[1]);
+  return gauge('replicas') > 0 && gauge('replicas') === gauge('replicas_voting');
+}
 
 probe('a-reboot-amid-fills', async () => {
   const [node] = of('storage'), paths = await Promise.all(range(100).map(i => create(`t${i}`, 'cold', 4)));
@@ -21,9 +27,12 @@ probe('a-reboot-amid-fills', async () => {
   await sleep(3);
 
   const began = Date.now(), telling = setInterval(async () => say(`${await copied()} are filled:`, (await waitsFor(node)).replaceAll('\n', ' ')), 2000);
-  await start(node);
+  const ready = start(node);
+  await until(180, 'it never voted', () => votes(node));
+  say(`it votes after ${(Date.now() - began) / 1000} s`);
+  await ready;
   clearInterval(telling);
   const seconds = (Date.now() - began) / 1000;
-  say(`it votes after ${seconds} s`);
+  say(`it is ready after ${seconds} s`);
   promise(seconds < 10, `the reboot took ${seconds} s`);
 });

@@ -53,8 +53,14 @@ public enum Safeguard {
     BOTH_NEIGHBOURS,
     /** Their answers must make a quorum with each other, and with the one who joins. {@code Join} */
     JOIN_ANSWERS_AGREE,
-    /** A join copies each shard in which a neighbour's lineage has more. {@code Join} */
+    /** A join copies each shard in which a neighbour's lineage has more. {@code Meetings} */
     JOIN_COPIES_FILLS,
+    /** It votes before that copy only if the other neighbour's lineage has as much. {@code Meetings} */
+    FILL_IS_ON_TWO_DISKS,
+    /** A successor does without one neighbour only if its predecessor voted until it heard of the new term. {@code Takeover} */
+    PREDECESSOR_VOTED,
+    /** The other neighbour must know of no holder between the two. {@code Takeover} */
+    NO_HOLDER_BETWEEN,
     /** Until a successor is admitted, a join that relies on it also covers its predecessor. {@code Join} */
     JOIN_MEETS_PREDECESSORS,
     /** A join beside a replica that does not vote also covers the other sites. {@code Join} */

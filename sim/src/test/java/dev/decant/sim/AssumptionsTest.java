@@ -55,23 +55,6 @@ class AssumptionsTest {
         assumeFalse(told.contains("get k\n  not found"), "expected to fail: some look is the last before the switch");
     }
 
-    @Test
-    void aGroupServesThoughANeighbourDiesWhileASuccessorJoins() {
-        String told = tell(BEFORE + """
-                put k 1
-                wire east-hot4 east-hot3 announce refused
-                node east-hot1 replace
-                wait 20s
-                node east-hot3 kill
-                unwire
-                wait 30s
-                get k
-                """);
-        assertThat(told).doesNotContain(Story.BROKEN);
-
-        assumeFalse(told.contains("get k\n  failed"), "expected to fail: a join that has begun needs both neighbours");
-    }
-
     private static String tell(String story) {
         return SafeguardRemover.all().tell(story, 1, null);
     }

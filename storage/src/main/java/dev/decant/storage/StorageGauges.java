@@ -35,7 +35,7 @@ final class StorageGauges {
                 "replicas.voting",
                 "Those that vote",
                 () -> report.get().replicas().stream()
-                        .filter(it -> it.waitingFor().isEmpty())
+                        .filter(NodeCalls.ReplicaReport::votes)
                         .count());
         gauge(
                 meters,

@@ -106,6 +106,6 @@ public final class NodeReports {
 
     public static boolean votes(Holder holder, Map<String, NodeCalls.Report> reports) {
         NodeCalls.Report report = reports.get(holder.node().name());
-        return report != null && report.votesIn(holder.id());
+        return report != null && report.isReadyIn(holder.id());
     }
 }

@@ -49,7 +49,9 @@ public record SiteSurvey(
 
     public boolean votes(Holder holder) {
         return !stageOf(holder.node()).isRemoved()
-                && reportOf(holder.node()).filter(it -> it.votesIn(holder.id())).isPresent();
+                && reportOf(holder.node())
+                        .filter(it -> it.isReadyIn(holder.id()))
+                        .isPresent();
     }
 
     public boolean hasVoter(Group group, int seat) {

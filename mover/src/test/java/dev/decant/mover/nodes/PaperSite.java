@@ -93,7 +93,8 @@ final class PaperSite {
                                         unmet.containsKey(it.node()) ? "catching up" : "",
                                         false,
                                         bytes.get(it.id().group()),
-                                        unmet.getOrDefault(it.node(), List.of())),
+                                        unmet.getOrDefault(it.node(), List.of()),
+                                        false),
                                 Collectors.toList())));
         Map<String, NodeCalls.Report> reports = new HashMap<>();
         disks.forEach((node, disk) -> {

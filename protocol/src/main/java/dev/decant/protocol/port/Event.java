@@ -18,6 +18,8 @@ public enum Event {
     READ_REPAIRED,
 
     REPLICA_JOINED,
+    /** A successor has joined by way of its predecessor, as a neighbour was slow or silent. */
+    SEAT_TAKEN_OVER,
     TERM_RAISED,
     STREAM_BEGUN_ANEW,
     SHARD_COMPARED,

@@ -34,7 +34,7 @@ class NodeMonitorTest {
                             new NodeCalls.Report(
                                     node,
                                     waitingFor,
-                                    List.of(new NodeCalls.ReplicaReport(id, waitingFor, false, 0, List.of())),
+                                    List.of(new NodeCalls.ReplicaReport(id, waitingFor, false, 0, List.of(), false)),
                                     0,
                                     0,
                                     0,

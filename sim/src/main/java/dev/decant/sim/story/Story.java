@@ -9,6 +9,7 @@ import dev.decant.sim.World;
 import dev.decant.sim.campaign.Simulator;
 import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.check.Violation;
+import dev.decant.store.call.NodeCalls;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -109,6 +110,11 @@ public final class Story {
                 awaitCue(() -> timesSeen(words.word(2)) > before);
             }
             case "nodes" -> ending.eventually("P4", world.nodes()::unready);
+            case "votes" ->
+                awaitCue(() -> world.nodes().node(words.word(2)).node().report().replicas().stream()
+                        .map(NodeCalls.ReplicaReport::votes)
+                        .reduce(Boolean::logicalAnd)
+                        .orElse(false));
             case "machines" -> ending.awaitMachines();
             case "document" -> ending.eventually("P1", () -> unread(words.word(2), words.word(3)));
             case "site" -> ending.eventually("P4", ending::unjoined);

@@ -93,8 +93,13 @@ public final class NodeCalls {
             return replicas.stream().filter(it -> it.id().equals(replica)).findFirst();
         }
 
-        public boolean votesIn(ReplicaId replica) {
+        /** Whether the replica votes and has the shards that it missed, so that its group can spare another. */
+        public boolean isReadyIn(ReplicaId replica) {
             return of(replica).filter(it -> it.waitingFor().isEmpty()).isPresent();
+        }
+
+        public boolean votesIn(ReplicaId replica) {
+            return of(replica).filter(ReplicaReport::votes).isPresent();
         }
 
         public boolean hasFailedDisk() {
@@ -107,7 +112,7 @@ public final class NodeCalls {
     }
 
     /**
-     * @param waitingFor why it does not vote, or empty if it does
+     * @param waitingFor empty once it votes and has the shards that it missed
      * @param hasFailed whether that is its disk, so that it is not even catching up
      * @param bytes what it takes of the disk
      * @param unmet the seats of its site of which it knows no term. None while its disk is closed
@@ -117,5 +122,11 @@ public final class NodeCalls {
             @Tag(2) String waitingFor,
             @Tag(3) boolean hasFailed,
             @Tag(4) long bytes,
-            @Tag(64) List<Integer> unmet) {}
+            @Tag(64) List<Integer> unmet,
+            @Tag(65) boolean isVoting) {
+        /** Earlier releases say so only by waiting for nothing. */
+        public boolean votes() {
+            return isVoting || waitingFor.isEmpty();
+        }
+    }
 }

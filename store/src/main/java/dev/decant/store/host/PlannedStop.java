@@ -22,6 +22,8 @@ import java.util.function.Supplier;
  * looks at its neighbours, so of two that try at once at least one sees the other, and tries again later.
  */
 final class PlannedStop {
+    private static final int MOST_LOOKS = 4;
+
     private final StoreClient store;
     private final Transfers transfers;
     private final Supplier<List<HostedReplica>> replicas;
@@ -41,17 +43,25 @@ final class PlannedStop {
     CompletableFuture<Void> awaitSafeMoment(Consumer<String> onObstacle) {
         return Async.repeatWhile(() -> !isStopping, () -> {
             isStopping = true;
-            return Async.map(replicas.get(), this::requireDispensable)
-                    .thenAccept(all -> {})
-                    .exceptionallyCompose(failure -> {
-                        isStopping = false;
-                        onObstacle.accept(String.valueOf(Async.cause(failure).getMessage()));
-                        long most = store.limits().probeEvery().toNanos();
-                        return Async.sleep(
-                                store.loop(),
-                                Duration.ofNanos(store.loop().random().nextLong(most / 10, most)));
-                    });
+            return requireDispensable(MOST_LOOKS).exceptionallyCompose(failure -> {
+                isStopping = false;
+                onObstacle.accept(String.valueOf(Async.cause(failure).getMessage()));
+                long most = store.limits().probeEvery().toNanos();
+                return Async.sleep(
+                        store.loop(), Duration.ofNanos(store.loop().random().nextLong(most / 10, most)));
+            });
         });
+    }
+
+    /** A look that had shards to give takes long, and more fills may have ended meanwhile. So a shorter one follows it. */
+    private CompletableFuture<Void> requireDispensable(int looks) {
+        long began = store.loop().nanos();
+        return Async.map(replicas.get(), this::requireDispensable)
+                .thenCompose(all -> looks > 1
+                                && store.loop().nanos() - began
+                                        > store.limits().probeEvery().toNanos()
+                        ? requireDispensable(looks - 1)
+                        : Async.done());
     }
 
     private CompletableFuture<Void> requireDispensable(HostedReplica hosted) {
@@ -76,7 +86,10 @@ final class PlannedStop {
                                         Call.NOTHING,
                                         store.limits().callTimeout())
                                 .thenAccept(report -> {
-                                    if (report.votesIn(other.id()) && voters.add(other) && !report.isStopping()) {
+                                    if (report.votesIn(other.id())
+                                            && voters.add(other)
+                                            && report.isReadyIn(other.id())
+                                            && !report.isStopping()) {
                                         staying.add(other);
                                     }
                                 })))
@@ -86,7 +99,9 @@ final class PlannedStop {
                         if (staying.stream().noneMatch(it -> it.seat() == other.seat())) {
                             store.directory().doubt(self.id().group());
                             throw new Unavailable("node " + other.node().name()
-                                    + (voters.contains(other) ? " is stopping too" : " does not vote"));
+                                    + (voters.contains(other)
+                                            ? " is stopping too, or is copying shards that it missed"
+                                            : " does not vote"));
                         }
                     }
                     return Async.forEach(staying, 1, other -> transfers.giveFills(voter.get(), other));

@@ -152,7 +152,12 @@ public final class StoreNode implements Network.Service {
                         it.getValue().replica().waitingFor(),
                         it.getValue().replica().hasFailed(),
                         it.getValue().replica().usedBytes(),
-                        it.getValue().unmetSeats()))
+                        it.getValue().unmetSeats(),
+                        it.getValue()
+                                .replica()
+                                .current()
+                                .filter(run -> run.voice().voting())
+                                .isPresent()))
                 .toList();
         String waitingFor = reports.stream()
                 .map(NodeCalls.ReplicaReport::waitingFor)

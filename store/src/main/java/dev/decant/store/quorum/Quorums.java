@@ -12,6 +12,7 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -234,6 +235,18 @@ public final class Quorums {
             });
         }
 
+        /** A poll is repeated only once all have answered. If one has fallen silent, a successor votes long before that times out. */
+        void awaitSuccessor(Holder holder) {
+            if (!quorum.isDone() && Collections.frequency(holders, holder) <= MOST_REPEATS) {
+                loop.after(limits.retryAfter(), () -> {
+                    if (!quorum.isDone()) {
+                        holders.add(holder);
+                        askRest();
+                    }
+                });
+            }
+        }
+
         /** A move goes on once two replicas have a shard. If one of those dies just then, the third needs a moment to copy it. */
         void awaitFill(Holder holder) {
             firstUnfilledAt = unfilledSeats == 0 ? loop.nanos() : firstUnfilledAt;
@@ -322,6 +335,9 @@ public final class Quorums {
                         && !quorum.isDone()
                         && reasons.get(reasons.size() - 1).endsWith(ReplicaCalls.NOT_FILLED)) {
                     awaitFill(holder);
+                }
+                if (isRepeatable && failure == null && !holder.admitted()) {
+                    awaitSuccessor(holder);
                 }
                 if (reasons.size() == 1 && !quorum.isDone()) {
 

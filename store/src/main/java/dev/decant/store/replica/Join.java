@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
@@ -8,8 +9,10 @@ import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
+import dev.decant.store.replica.Meetings.Met;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +35,9 @@ final class Join {
     private final Supplier<Voice> voice;
     private final ReplicaId self;
     private final List<Answer<?>> answers = new ArrayList<>();
+    private final List<ShardRecord> missed = new ArrayList<>();
     private Supplier<String> waitingFor = () -> "";
-    private Term term = Term.NONE;
+    private final Meetings meetings;
 
     Join(Core core, Links links, Follower follower, MissedFills fills, OwnRemains remains, Supplier<Voice> voice) {
         this.remains = remains;
@@ -43,6 +47,7 @@ final class Join {
         this.fills = fills;
         this.voice = voice;
         this.self = core.self().id();
+        this.meetings = new Meetings(core, links, follower, fills);
     }
 
     /** Empty unless it is in a step that may last. */
@@ -52,10 +57,14 @@ final class Join {
 
     /** Gives the term in which the replica may vote. */
     CompletableFuture<Term> run() {
-        term = core.state().terms().own();
+
         Group view = core.roster().group();
         return chooseNeighbours(view)
-                .thenCompose(this::meetAll)
+                .thenCompose(neighbours -> meetAllOrTakeOver(view, neighbours))
+                .thenAccept(all -> all.forEach(met -> {
+                    answers.add(met.answer());
+                    missed.addAll(met.fills());
+                }))
                 .thenCompose(met -> isInDoubt() ? remains.takeBack().thenCompose(taken -> lookFurther()) : Async.done())
                 .thenRun(this::requireQuorums)
                 .thenCompose(agreed ->
@@ -64,8 +73,9 @@ final class Join {
                                 : core.roster().admit())
                 .thenCompose(admitted -> stayShut())
                 .thenApply(open -> {
-                    requireLatestTerm();
-                    return term;
+                    meetings.requireLatestTerm();
+                    fills.copyWhileVoting(missed);
+                    return meetings.term();
                 });
     }
 
@@ -118,7 +128,10 @@ final class Join {
     private CompletableFuture<Void> prepareToSucceed(Group view, List<Holder> neighbours, boolean isAbandoned) {
         Holder source = neighbours.isEmpty() ? view.admitted(self.site(), self.seat()) : neighbours.get(0);
         return ping(source)
-                .thenCompose(this::takeAllOf)
+                .thenCompose(meetings::takeAllOf)
+                // Whatever is left until the term is out lengthens the moment in which neither of the two votes.
+                .thenCompose(taken -> Async.forEach(
+                        neighbours, 1, it -> core.bestEffort(ping(it).thenCompose(meetings::takeFillsOf))))
                 .thenCompose(taken -> allVote(neighbours))
                 .thenAccept(vote -> {
                     if (!vote && !isAbandoned) {
@@ -148,48 +161,41 @@ final class Join {
                 .thenApply(all -> all.stream().allMatch(it -> it.voice().voting()));
     }
 
-    private CompletableFuture<Void> meetAll(List<Holder> neighbours) {
+    private CompletableFuture<List<Met>> meetAllOrTakeOver(Group view, List<Holder> neighbours) {
+        CompletableFuture<List<Met>> usual = meetAll(neighbours);
+        if (core.context().isAdmitted(view) || view.seats() < Group.FULL_SEATS) {
+            return usual;
+        }
+        Takeover takeover = new Takeover(core, meetings, view.admitted(self.site(), self.seat()));
+        CompletableFuture<List<Met>> met = new CompletableFuture<>();
+        CompletableFuture<Void> tried = CompletableFuture.anyOf(
+                        Async.bestEffort(usual.thenAccept(met::complete)),
+                        Async.sleep(core.loop(), core.limits().retryAfter()))
+                .thenCompose(waited -> met.isDone()
+                        ? Async.done()
+                        : takeover.run(neighbours).thenAccept(witness -> {
+                            if (met.complete(List.of(witness))) {
+                                core.record(
+                                        Event.SEAT_TAKEN_OVER,
+                                        "from " + takeover.predecessor().node().name());
+                            }
+                        }));
+        core.bestEffort(tried).thenRun(() -> Futures.relay(usual, met));
+        return met;
+    }
+
+    private CompletableFuture<List<Met>> meetAll(List<Holder> neighbours) {
         if (neighbours.size() != core.roster().group().seats() - 1) {
             throw new IllegalStateException("a seat of " + core.self() + " has no admitted holder");
         }
-        if (!Safeguard.BOTH_NEIGHBOURS.holds() && neighbours.size() > 1) {
-            return meet(neighbours.get(0))
-                    .exceptionallyCompose(silent -> meet(neighbours.get(1)))
-                    .thenAccept(answers::add);
-        }
-        return Async.forEach(neighbours, 1, it -> meet(it).thenAccept(answers::add));
-    }
-
-    /** Has the other sync this term, covers its marks as of then, and takes its terms. */
-    private CompletableFuture<Answer<PeerCalls.Known>> meet(Holder other) {
-        return links.call(other, PeerCalls.ANNOUNCE, new PeerCalls.Announce(self.seat(), term))
-                .thenCompose(answer -> {
-                    List<Term> known = answer.body().terms();
-                    return (known.get(self.seat()).isAfter(term) ? Async.done() : takeAllOf(answer))
-                            .thenCompose(taken -> core.queue().submit(commit -> {
-                                for (int seat = 0; seat < Group.FULL_SEATS; seat++) {
-                                    commit.learn(seat, known.get(seat));
-                                }
-                            }))
-                            .thenApply(learnt -> {
-                                requireLatestTerm();
-                                return answer;
-                            });
-                });
-    }
-
-    private CompletableFuture<Void> takeAllOf(Answer<?> other) {
-        // The second round shows that the copies came from the same run, and brings the seal of a shard that was not
-        // copied.
-        return follow(other)
-                .thenCompose(done -> Safeguard.JOIN_COPIES_FILLS.holds()
-                        ? fills.copyAll(other)
-                        : CompletableFuture.completedFuture(false))
-                .thenCompose(hasCopied -> hasCopied ? follow(other) : Async.done());
-    }
-
-    private CompletableFuture<Void> follow(Answer<?> other) {
-        return follower.catchUp(other.from()).thenAccept(answer -> Links.requireSameRun(other, answer));
+        List<Met> met = new ArrayList<>();
+        return (Safeguard.BOTH_NEIGHBOURS.holds() || neighbours.size() < 2
+                        ? Async.forEach(neighbours, 1, it -> meetings.meet(it).thenAccept(met::add))
+                        : meetings.meet(neighbours.get(0))
+                                .exceptionallyCompose(silent -> meetings.meet(neighbours.get(1)))
+                                .thenAccept(met::add))
+                .thenCompose(all -> meetings.copyFillsThatCannotWait(met))
+                .thenApply(copied -> met);
     }
 
     /** A neighbour that does not vote, or does not exist, may lack the same writes as this replica. */
@@ -220,7 +226,7 @@ final class Join {
         if (!core.context().isAdmitted(now)) {
             predecessors.add(now.admitted(self.site(), self.seat()));
         }
-        return Async.forEach(predecessors, 1, this::meet);
+        return Async.forEach(predecessors, 1, it -> meetings.meet(it).thenCompose(meetings::copyFillsOf));
     }
 
     private CompletableFuture<Void> coverOtherSites() {
@@ -249,19 +255,13 @@ final class Join {
 
     /** A neighbour may have lost its disk after it answered, and have joined again without what it had yet to pass on. */
     private void requireQuorums() {
-        requireLatestTerm();
+        meetings.requireLatestTerm();
         List<Voice> voices = new ArrayList<>(List.of(voice.get()));
         for (Answer<?> answer : answers) {
             if (Safeguard.JOIN_ANSWERS_AGREE.holds() && !voices.stream().allMatch(answer.voice()::agreesWith)) {
                 throw new Unavailable("a neighbour has started anew");
             }
             voices.add(answer.voice());
-        }
-    }
-
-    private void requireLatestTerm() {
-        if (!core.state().terms().known().get(self.seat()).equals(term)) {
-            throw new Unavailable("a neighbour knows of a later run of this replica");
         }
     }
 

@@ -12,6 +12,7 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class MissedFills {
 
     private static final int MOST_DEMANDED = 1024;
     private static final int TRIES_AT_A_START = 3;
+    private static final int COPIES_AT_ONCE = 16;
 
     private final Core core;
     private final Links links;
@@ -41,11 +43,15 @@ final class MissedFills {
 
     private final Set<ReplicaId> watched = new TreeSet<>();
     private final Set<Copy> copying = new HashSet<>();
+    /** Two copies of one shard would each undo the other's verification. */
+    private final Map<Shard, CompletableFuture<Void>> urgentCopies = new HashMap<>();
+
     private final Loader loader;
     /** Shards that are not filled here, and that clients have asked for since the last look. */
     private final Set<Shard> demanded = new HashSet<>();
 
     private boolean isLooking;
+    private int returns;
 
     /** @param isUrgent whether a neighbour is silent, so that a shard which is not filled here has no quorum */
     MissedFills(Core core, Links links, Loader loader, LocalReplica local, BooleanSupplier isUrgent) {
@@ -56,33 +62,57 @@ final class MissedFills {
         this.isUrgent = isUrgent;
     }
 
-    /** For a join. Gives whether there was anything to copy. */
-    CompletableFuture<Boolean> copyAll(Answer<?> neighbour) {
-        return lacking(neighbour)
-                .thenCompose(lacking -> copy(neighbour.from(), lacking, true).thenApply(done -> !lacking.isEmpty()));
+    /** Whether it has yet to get the fills that it missed while it was away. */
+    boolean isCatchingUp() {
+        return returns > 0;
+    }
+
+    /** For a replica that votes without a join. If no neighbour gives it the shards, they are left for later. */
+    void copyAfterAKill() {
+        catchUpBy(copyFromAVoter());
+    }
+
+    /** For a replica whose join is ending. It goes on trying while it lacks any of these. */
+    void copyWhileVoting(List<ShardRecord> missed) {
+        boolean[] isCopied = {false};
+        catchUpBy(Async.repeatWhile(
+                () -> !isCopied[0] && core.isOpen() && missed.stream().anyMatch(this::lacks),
+                () -> copyFromAVoter().thenCompose(hasWorked -> {
+                    isCopied[0] = hasWorked;
+                    return hasWorked
+                            ? Async.done()
+                            : Async.sleep(core.loop(), core.limits().probeEvery());
+                })));
+    }
+
+    private void catchUpBy(CompletableFuture<?> copies) {
+        returns++;
+        core.bestEffort(copies).thenRun(() -> returns--);
     }
 
     /**
-     * For a replica that votes without a join. A fill that it missed is on both neighbours, so one that votes will do. Each gets
-     * several patient tries, as a process that has just started is slow. If all fail, the shards are left for later.
+     * Gives whether it has worked. A fill that the replica missed is on both neighbours, so one that votes will do. Each gets
+     * several patient tries, as a process that has just started is slow.
      */
-    CompletableFuture<Void> copyFromAVoter() {
-        CompletableFuture<Void> copied = new CompletableFuture<>();
+    private CompletableFuture<Boolean> copyFromAVoter() {
+        CompletableFuture<Boolean> copied = new CompletableFuture<>();
         ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
         List<Holder> neighbours = core.context().neighbours();
         Async.forEach(neighbours, neighbours.size(), it -> tryToCopy(it, TRIES_AT_A_START, turns, copied))
-                .whenComplete((tried, failure) -> copied.complete(null));
+                .whenComplete((tried, failure) -> copied.complete(false));
         return copied;
     }
 
     private CompletableFuture<Void> tryToCopy(
-            Holder from, int tries, ConcurrencyLimiter turns, CompletableFuture<Void> copied) {
+            Holder from, int tries, ConcurrencyLimiter turns, CompletableFuture<Boolean> copied) {
         return links.call(from, PeerCalls.PING, Call.NOTHING)
-                .thenCompose(answer -> turns.pass(() -> copyAll(answer)).thenRun(() -> {
-                    if (answer.voice().voting()) {
-                        copied.complete(null);
-                    }
-                }))
+                .thenCompose(answer -> turns.pass(
+                                () -> lacking(answer).thenCompose(lacking -> copy(from, lacking, true)))
+                        .thenRun(() -> {
+                            if (answer.voice().voting()) {
+                                copied.complete(true);
+                            }
+                        }))
                 .exceptionallyCompose(failure -> {
                     core.reportIfBug(failure);
                     return tries == 1 || copied.isDone()
@@ -139,7 +169,7 @@ final class MissedFills {
     void heard(Answer<?> neighbour, long digest) {
         ReplicaId id = neighbour.from().id();
         digests.put(id, digest);
-        if (differs(id) && watched.add(id)) {
+        if (!isCatchingUp() && differs(id) && watched.add(id)) {
             // Half of the grace passes before the question, since most differences are gone by then.
             Duration half = core.limits().fillGrace().dividedBy(2);
             core.bestEffort(Async.sleep(core.loop(), half)
@@ -182,18 +212,39 @@ final class MissedFills {
                 .thenRun(() -> due.forEach(it -> copying.remove(new Copy(it.shard(), urgent))));
     }
 
-    private CompletableFuture<Void> copy(Holder from, List<ShardRecord> records, boolean urgent) {
-        if (records.isEmpty()) {
+    CompletableFuture<Void> copy(Holder from, List<ShardRecord> records, boolean urgent) {
+        List<ShardRecord> due = records.stream().filter(this::lacks).toList();
+        if (due.isEmpty()) {
             return Async.done();
         }
-        List<Shard> shards = records.stream().map(ShardRecord::shard).toList();
-        return Async.call(() -> core.context().copier().copy(local, from, shards, urgent))
+        return Async.forEach(due, COPIES_AT_ONCE, it -> copy(from, it, urgent))
                 .thenRun(() -> core.record(
                         Event.FILL_COPIED,
-                        shards.size() + " shards from " + from.node().name()));
+                        due.size() + " shards from " + from.node().name()));
     }
 
-    private CompletableFuture<List<ShardRecord>> lacking(Answer<?> neighbour) {
+    private CompletableFuture<Void> copy(Holder from, ShardRecord record, boolean urgent) {
+        Shard shard = record.shard();
+        if (!lacks(record)) {
+            return Async.done();
+        }
+        CompletableFuture<Void> earlier = urgentCopies.get(shard);
+        if (earlier != null) {
+            return earlier.thenCompose(ended -> copy(from, record, urgent));
+        }
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        if (urgent) {
+            urgentCopies.put(shard, ended);
+        }
+        return Async.call(() -> core.context().copier().copy(local, from, shard, urgent))
+                .whenComplete((copied, failure) -> {
+                    urgentCopies.remove(shard, ended);
+                    ended.complete(null);
+                });
+    }
+
+    /** The neighbour's records of the shards in which its lineage has more. */
+    CompletableFuture<List<ShardRecord>> lacking(Answer<?> neighbour) {
         return addLacking(neighbour, Optional.empty(), new ArrayList<>());
     }
 
@@ -216,7 +267,7 @@ final class MissedFills {
                 && loader.hasLoadedWithin(shard, core.limits().fillGrace());
     }
 
-    private boolean lacks(ShardRecord theirs) {
+    boolean lacks(ShardRecord theirs) {
         ShardRecord mine = core.state().shard(theirs.shard());
         return mine.state() == ShardState.UNFILLED
                 || (mine.state() == ShardState.FILLED && !mine.lineage().covers(theirs.lineage()));

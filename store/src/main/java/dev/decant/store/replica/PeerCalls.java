@@ -146,8 +146,11 @@ final class PeerCalls {
 
     record Announce(@Tag(1) int seat, @Tag(2) Term term) {}
 
-    /** The latest term of each seat. Unlike a voice, it tells of a successor in the replica's own. */
-    record Known(@Tag(1) List<Term> terms) {}
+    /**
+     * @param terms the latest of each seat. Unlike a voice, they tell of a successor in the replica's own
+     * @param replaced the term that the announced one has replaced, if this run of the replica voted until then
+     */
+    record Known(@Tag(1) List<Term> terms, @Tag(64) Optional<Term> replaced) {}
 
     /** @param buckets of the caller's {@link FillDigest}. Shards in buckets that agree are left out */
     record AskFills(@Tag(1) List<Long> buckets, @Tag(2) Optional<Shard> from) {}

@@ -45,7 +45,6 @@ final class Run implements LocalReplica {
     private final OwnRemains remains;
     private final Vote vote;
     private final LogAnswers feeds;
-    private boolean mayLackFills;
 
     Run(Core core) {
         this.core = core;
@@ -98,8 +97,7 @@ final class Run implements LocalReplica {
         trimmer.start();
         backstop.start();
         if (vote.isVoting()) {
-            mayLackFills = true;
-            fills.copyFromAVoter().thenRun(() -> mayLackFills = false);
+            fills.copyAfterAKill();
         }
         // Streams beside the first attempt would only fetch the same rows twice more.
         vote.joinIfNeeded().thenRun(() -> core.after(Duration.ZERO, this::watchRoster));
@@ -131,7 +129,7 @@ final class Run implements LocalReplica {
 
     /** A rolling restart that went on while this replica lacked a shard would leave that without a quorum. */
     String waitingFor() {
-        return mayLackFills && vote.isVoting()
+        return fills.isCatchingUp() && vote.isVoting()
                 ? "catching up: it votes, and is copying the shards that it missed"
                 : vote.waitingFor();
     }

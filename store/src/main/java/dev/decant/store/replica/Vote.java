@@ -12,7 +12,10 @@ import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +31,13 @@ final class Vote {
     private final OwnRemains remains;
     private final long run;
     private final Supplier<Join> joins;
+    /** By seat, the term that the latest has replaced, if this run voted until then. */
+    private final Map<Integer, Term> replaced = new HashMap<>();
+
     private Term joinedIn = Term.NONE;
     private @Nullable Join join;
+    private boolean isJoining;
+    private List<Term> lastKnown;
     private String lastFailure = "";
     private int failures;
     private long attempts;
@@ -39,6 +47,34 @@ final class Vote {
         this.core = core;
         this.joins = joins;
         this.run = core.loop().random().nextLong();
+        this.lastKnown = core.state().terms().known();
+        core.queue().afterEachSync(commit -> noteTerms());
+    }
+
+    private void noteTerms() {
+        List<Term> known = core.state().terms().known();
+        if (known.equals(lastKnown)) {
+            return;
+        }
+        boolean hasVoted = !joinedIn.equals(Term.NONE)
+                && joinedIn.equals(lastKnown.get(core.self().seat()));
+        for (int seat = 0; seat < Group.FULL_SEATS; seat++) {
+            if (!known.get(seat).equals(lastKnown.get(seat))) {
+                replaced.remove(seat);
+                if (hasVoted) {
+                    replaced.put(seat, lastKnown.get(seat));
+                }
+            }
+        }
+        lastKnown = known;
+    }
+
+    private PeerCalls.Known answerTo(PeerCalls.Announce announce) {
+        noteTerms();
+        return new PeerCalls.Known(
+                lastKnown,
+                Optional.ofNullable(replaced.get(announce.seat()))
+                        .filter(it -> lastKnown.get(announce.seat()).equals(announce.term())));
     }
 
     /** Done once the replica has a term in which it may answer. */
@@ -63,6 +99,8 @@ final class Vote {
     }
 
     private void vote(Term term) {
+        // What it has learnt so far, it has learnt without a vote.
+        noteTerms();
         core.disk().vouch(Tagged.encode(new Note(term, true)));
         joinedIn = term;
     }
@@ -87,7 +125,7 @@ final class Vote {
                             failures = 0;
                             joinIfNeeded();
                         }
-                        return new PeerCalls.Known(core.state().terms().known());
+                        return answerTo(announce);
                     });
         });
     }
@@ -150,21 +188,32 @@ final class Vote {
         if (neighbour.seat() != seat && known.isAfter(latestOfOwnSeat())) {
             core.queue().submit(commit -> commit.learn(seat, known)).thenRun(this::joinIfNeeded);
         }
+        // One that has taken its seat over may never have announced itself here.
+        if (isVoting()
+                && neighbour.voting()
+                && neighbour.seat() != seat
+                && neighbour.term().isAfter(core.state().terms().known().get(neighbour.seat()))) {
+            core.bestEffort(core.queue().submit(commit -> commit.learn(neighbour.seat(), neighbour.term())));
+        }
     }
 
     /** Done once this attempt has ended, however. Others follow until the replica votes. */
     CompletableFuture<Void> joinIfNeeded() {
-        if (isVoting() || join != null || !core.isOpen() || isOut()) {
+        if (isVoting() || isJoining || !core.isOpen() || isOut()) {
             return Async.done();
         }
-        Join attempt = joins.get();
-        join = attempt;
+        isJoining = true;
         long number = ++attempts;
         return Async.call(this::goAboveRefusal)
-                .thenCompose(ready -> attempt.run())
+                .thenCompose(ready -> {
+                    Join attempt = joins.get();
+                    join = attempt;
+                    return attempt.run();
+                })
                 .thenAccept(this::vote)
                 .handle((voted, failure) -> {
                     join = null;
+                    isJoining = false;
                     if (failure == null) {
                         failures = 0;
                         lastFailure = "";

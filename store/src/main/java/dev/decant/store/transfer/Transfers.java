@@ -133,9 +133,9 @@ public final class Transfers implements ShardCopier {
     }
 
     @Override
-    public CompletableFuture<Void> copy(LocalReplica to, Holder from, List<Shard> shards, boolean isUrgent) {
+    public CompletableFuture<Void> copy(LocalReplica to, Holder from, Shard shard, boolean isUrgent) {
         Optional<WorkPriority> pace = isUrgent ? Optional.empty() : Optional.of(WorkPriority.REPAIR);
-        return Async.forEach(shards, COPIES_AT_ONCE, new ShardCopy(benchOf(to), from, pace, to::isOpen)::of);
+        return new ShardCopy(benchOf(to), from, pace, to::isOpen).of(shard);
     }
 
     @Override

@@ -163,19 +163,17 @@ final class TestGroup implements GroupViews {
     }
 
     /** Logs all that it copies, which is safe, if wasteful. */
-    private CompletableFuture<Void> copy(LocalReplica to, Holder from, List<Shard> shards) {
+    private CompletableFuture<Void> copy(LocalReplica to, Holder from, Shard shard) {
         Node sender = node(Integer.parseInt(from.node().name().substring(1)));
-        return sender.run()
-                .snapshot()
-                .thenCompose(snapshot -> Async.forEach(shards, 1, shard -> {
-                    List<Row> rows = new ArrayList<>();
-                    snapshot.scan(shard, Key.first(0), shard.range().to(), rows::add);
-                    return snapshot.shard(shard).state() != ShardState.FILLED
-                            ? Async.done()
-                            : to.write(shard, rows, false)
-                                    .thenCompose(done -> to.markFilled(
-                                            shard, "t", snapshot.shard(shard).lineage()));
-                }));
+        return sender.run().snapshot().thenCompose(snapshot -> {
+            List<Row> rows = new ArrayList<>();
+            snapshot.scan(shard, Key.first(0), shard.range().to(), rows::add);
+            return snapshot.shard(shard).state() != ShardState.FILLED
+                    ? Async.done()
+                    : to.write(shard, rows, false)
+                            .thenCompose(done -> to.markFilled(
+                                    shard, "t", snapshot.shard(shard).lineage()));
+        });
     }
 
     final class Node implements Roster {
@@ -205,8 +203,8 @@ final class TestGroup implements GroupViews {
                     limits,
                     new Quorums(process, new Peers(network, self.site(), Optional::empty), TestGroup.this, limits),
                     this,
-                    (to, from, shards, isUrgent) -> {
-                        CompletableFuture<Void> copied = copy(to, from, shards);
+                    (to, from, shard, isUrgent) -> {
+                        CompletableFuture<Void> copied = copy(to, from, shard);
                         process.after(
                                 limits.callTimeout(), () -> copied.completeExceptionally(new Unavailable("timed out")));
                         return copied;
