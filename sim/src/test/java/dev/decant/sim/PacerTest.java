@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -139,7 +140,7 @@ class PacerTest {
     private CompletableFuture<?> chunks(Pacer pacer, int count, boolean small, long expectedBytes, long bytes) {
         return Async.map(
                 Collections.nCopies(count, new Chunk(1, 1, bytes)),
-                chunk -> pacer.run(small ? Pacer.Lane.SMALL : Pacer.Lane.COPY, expectedBytes, priority -> {
+                chunk -> pacer.run(small ? Pacer.Lane.SMALL : Pacer.Lane.COPY, Set.of(), expectedBytes, priority -> {
                     priorities.add(priority);
                     return Async.sleep(ports.loop(), Duration.ofMillis(100)).thenApply(slept -> chunk);
                 }));

@@ -4,6 +4,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.mover.pacing.Chunk;
 import dev.decant.mover.pacing.Pacer;
+import dev.decant.mover.pacing.Places;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Order;
@@ -333,7 +334,7 @@ public final class GroupSteps implements StepWork {
     private CompletableFuture<Boolean> isLongRound(MoveTask task, Storage source, Pacer pacer) {
         Storage target = task.order().target().orElseThrow();
         long[] began = {0};
-        return pacer.run(Pacer.Lane.SMALL, 0, priority -> {
+        return pacer.run(Pacer.Lane.SMALL, Places.groupsOf(source, target), 0, priority -> {
                     Errands.requireWanted(task::isWanted);
                     began[0] = ports.loop().nanos();
                     return copies.replicas()

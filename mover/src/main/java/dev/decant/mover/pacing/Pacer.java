@@ -3,9 +3,11 @@ package dev.decant.mover.pacing;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.ConcurrencyLimiter;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -23,6 +25,9 @@ public final class Pacer {
     /** How far the work may be ahead of the least rate, or behind it, before the rest is forgotten. */
     private static final int SECONDS_REMEMBERED = 60;
 
+    private static final Duration SMALL_CHUNK_IS_DUE = Duration.ofSeconds(3);
+    private static final Duration LARGE_CHUNK_IS_DUE = Duration.ofSeconds(30);
+
     /** Each kind of chunk waits apart: a huge table holds up no small one, and new copies hold up no move's later steps. */
     public enum Lane {
         SMALL,
@@ -37,9 +42,9 @@ public final class Pacer {
     private final LongSupplier most;
     private final ByteRateLimiter cap;
     private final IntSupplier lanes;
-    private final ConcurrencyLimiter copies;
-    private final ConcurrencyLimiter checks;
-    private final ConcurrencyLimiter small;
+    private final ChunkLane copies;
+    private final ChunkLane checks;
+    private final ChunkLane small;
     private int running;
     private double bytesBehind;
     private long reckonedAt;
@@ -63,9 +68,11 @@ public final class Pacer {
         this.most = most;
         this.cap = new ByteRateLimiter(ports.loop(), most);
         this.lanes = lanes;
-        this.copies = new ConcurrencyLimiter(lanes);
-        this.checks = new ConcurrencyLimiter(lanes);
-        this.small = new ConcurrencyLimiter(() -> SMALL_LANES_PER_LANE * lanes.getAsInt());
+        BooleanSupplier isHeldBack = () -> isHeld() || cap.hasWaiters();
+        this.copies = new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, isHeldBack);
+        this.checks = new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, isHeldBack);
+        this.small = new ChunkLane(
+                ports.loop(), () -> SMALL_LANES_PER_LANE * lanes.getAsInt(), SMALL_CHUNK_IS_DUE, isHeldBack);
     }
 
     public int lanes() {
@@ -77,24 +84,27 @@ public final class Pacer {
         return most.getAsLong();
     }
 
+    /** @param groups those whose replicas do the work */
     public CompletableFuture<Chunk> run(
-            Lane lane, long expectedBytes, Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
-        ConcurrencyLimiter places =
+            Lane lane, Set<Long> groups, long expectedBytes, Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
+        ChunkLane places =
                 switch (lane) {
                     case SMALL -> small;
                     case COPY -> copies;
                     case CHECK -> checks;
                 };
-        return places.pass(() -> awaitTurn(expectedBytes).thenCompose(turn -> {
-            reckon(1, expectedBytes);
-            WorkPriority now =
-                    bytesBehind + expectedBytes > 0 && least.getAsLong() > 0 ? WorkPriority.OVERDUE : priority;
-            return Async.call(() -> chunk.apply(now)).whenComplete((done, failure) -> {
-                long unexpected = (done == null ? 0 : done.bytes()) - expectedBytes;
-                cap.charge(unexpected);
-                reckon(-1, unexpected);
-            });
-        }));
+        return places.pass(
+                groups,
+                () -> awaitTurn(expectedBytes).thenCompose(turn -> {
+                    reckon(1, expectedBytes);
+                    WorkPriority now =
+                            bytesBehind + expectedBytes > 0 && least.getAsLong() > 0 ? WorkPriority.OVERDUE : priority;
+                    return Async.call(() -> chunk.apply(now)).whenComplete((done, failure) -> {
+                        long unexpected = (done == null ? 0 : done.bytes()) - expectedBytes;
+                        cap.charge(unexpected);
+                        reckon(-1, unexpected);
+                    });
+                }));
     }
 
     /** What holds the work back, in words for an operator. */

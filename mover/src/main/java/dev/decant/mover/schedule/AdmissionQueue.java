@@ -7,6 +7,7 @@ import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.pacing.EvenStarts;
+import dev.decant.mover.pacing.Places;
 import dev.decant.mover.pacing.SitePace;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.port.ProtocolLoop;
@@ -14,6 +15,7 @@ import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,15 +31,18 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
  * One mover's queue of the moves ordered in its site. Each destination ring has a
  * lane for large tables and one for the rest, each with so many under way, so that hours of copying never stand before
- * a move of seconds. A move that needs a nearly full node takes up no room in its lane. Small moves begin at the {@link SitePace}.
+ * a move of seconds. A move that needs a nearly full or a slow node takes up no room in its lane. Small moves begin at the {@link SitePace}.
  */
 final class AdmissionQueue {
     /** A node refuses a piece of a fill that would take it into its reserve. */
     private static final int PIECE_BYTES = 16 << 20;
+    /** A move is overdue after this long, and a second more for each MiB. */
+    private static final Duration IS_DUE = Duration.ofSeconds(30);
 
     private record Ticket(
             String table,
@@ -46,16 +51,17 @@ final class AdmissionQueue {
             long orderedMicros,
             String moveId,
             long bytes,
-            List<Storage.Run> runs) {}
+            List<Storage.Run> runs,
+            Set<Long> groups) {}
 
     private record QueueKey(String ring, boolean large) {}
 
-    private static final class Lane {
+    private final class Lane {
         final NavigableSet<Ticket> queued = new TreeSet<>(Comparator.comparingInt(Ticket::priority)
                 .reversed()
                 .thenComparingLong(Ticket::orderedMicros)
                 .thenComparing(Ticket::moveId));
-        final Set<Ticket> underWay = new HashSet<>();
+        final Places<Ticket> underWay;
 
         /** The groups with a node that refuses fills. */
         final Set<Long> crowded = new HashSet<>();
@@ -67,10 +73,11 @@ final class AdmissionQueue {
         Lane(boolean isLarge, IntSupplier width) {
             this.isLarge = isLarge;
             this.width = width;
+            this.underWay = new Places<>(loop, width, pace.control()::isAnySiteHeld, () -> refill(this));
         }
 
         boolean isFull() {
-            return underWay.size() >= width.getAsInt();
+            return underWay.isFull();
         }
 
         boolean isStalled(Ticket ticket) {
@@ -78,18 +85,20 @@ final class AdmissionQueue {
         }
 
         /** Moves that are stalled fill the lane only for others of their kind. */
-        boolean hasRoomFor(Ticket ticket) {
-            return !isFull()
-                    || (!crowded.isEmpty()
-                            && !isStalled(ticket)
-                            && underWay.stream().filter(it -> !isStalled(it)).count() < width.getAsInt());
+        Predicate<Ticket> room() {
+            if (!isFull()) {
+                return any -> true;
+            }
+            Predicate<Set<Long>> fits = underWay.room().orElse(none -> false);
+            boolean hasSpare = !crowded.isEmpty()
+                    && underWay.taken().stream().filter(it -> !isStalled(it)).count() < width.getAsInt();
+            return ticket -> (hasSpare || fits.test(ticket.groups)) && !isStalled(ticket);
         }
 
         Optional<Ticket> next() {
-            return queued.stream()
-                    .filter(it -> !isFull() || !isStalled(it))
-                    .findFirst()
-                    .filter(this::hasRoomFor);
+            return queued.isEmpty()
+                    ? Optional.empty()
+                    : queued.stream().filter(room()).findFirst();
         }
 
         void note(Seating seating) {
@@ -133,7 +142,8 @@ final class AdmissionQueue {
     CompletableFuture<Boolean> ask(String table, Order order) {
         return place(table, order).thenApply(this::lookForStalled).thenCompose(place -> {
             Lane lane = place.lane();
-            if (!lane.underWay.contains(place.ticket()) && !(lane.hasRoomFor(place.ticket()) && mayStartIn(lane))) {
+            if (!lane.underWay.taken().contains(place.ticket())
+                    && !(lane.room().test(place.ticket()) && mayStartIn(lane))) {
                 lane.queued.add(place.ticket());
                 return CompletableFuture.completedFuture(false);
             }
@@ -154,7 +164,7 @@ final class AdmissionQueue {
         }
         Lane lane = place.lane();
         lane.queued.remove(place.ticket());
-        lane.underWay.remove(place.ticket());
+        lane.underWay.leave(place.ticket());
         refill(lane);
     }
 
@@ -192,13 +202,18 @@ final class AdmissionQueue {
 
     private static void letIn(Place place) {
         place.lane().queued.remove(place.ticket());
-        place.lane().underWay.add(place.ticket());
+        place.lane()
+                .underWay
+                .take(
+                        place.ticket(),
+                        place.ticket().groups(),
+                        IS_DUE.plusSeconds(place.ticket().bytes() >> 20));
     }
 
     /** What the others have copied so far is counted twice, which errs on the safe side. */
     private boolean requireRoom(Ticket ticket, DiskBudget space) {
         lanes.values().stream()
-                .flatMap(lane -> lane.underWay.stream())
+                .flatMap(lane -> lane.underWay.taken().stream())
                 .filter(other -> !other.equals(ticket))
                 .forEach(other -> space.promise(other.placement(), other.bytes()));
         space.objection(ticket.placement(), ticket.bytes()).ifPresent(why -> {
@@ -233,7 +248,9 @@ final class AdmissionQueue {
                         order.origin().micros(),
                         order.moveId(),
                         bytes,
-                        order.target().orElseThrow().runs()),
+                        order.target().orElseThrow().runs(),
+                        Places.groupsOf(
+                                order.from().orElseThrow(), order.target().orElseThrow())),
                 lane);
         places.put(table, place);
         return place;

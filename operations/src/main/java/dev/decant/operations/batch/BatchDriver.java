@@ -40,6 +40,8 @@ import java.util.stream.Stream;
 final class BatchDriver {
     private static final int WATCHED_CLOSELY = 32;
     private static final int LEAST_QUEUE = 64;
+    /** A small move that has been queued for this long may be waiting for a slow node, which the next ones need not. */
+    private static final Duration PASSED_OVER_AFTER = Duration.ofSeconds(45);
 
     /** A promoted item, and when to see whether it has been purged. */
     private record Retained(BatchItem item, long dueNanos) {}
@@ -56,6 +58,7 @@ final class BatchDriver {
     private final Map<String, BatchItem> items = new LinkedHashMap<>();
 
     private final Map<String, MoveStatus> lastSeen = new HashMap<>();
+    private final Map<String, Long> queuedSince = new HashMap<>();
     private final Queue<Retained> retained = new PriorityQueue<>(comparingLong(Retained::dueNanos));
 
     /** Items that may have a move in spite of their stage: a stage can be lost with a site, and a refusal can cross an order. */
@@ -196,7 +199,12 @@ final class BatchDriver {
 
     private boolean isQueued(BatchItem item) {
         MoveStatus seen = lastSeen.get(item.table());
-        return seen == null || seen.step() == Step.QUEUED;
+        long now = ports.loop().nanos();
+        return seen == null
+                || (seen.step() == Step.QUEUED
+                        && (isLarge(item)
+                                || now - queuedSince.computeIfAbsent(item.table(), first -> now)
+                                        < PASSED_OVER_AFTER.toNanos()));
     }
 
     private boolean isLarge(BatchItem item) {
@@ -273,6 +281,7 @@ final class BatchDriver {
                 .thenRun(() -> changed.forEach(item -> {
                     items.put(item.table(), item);
                     lastSeen.remove(item.table());
+                    queuedSince.remove(item.table());
                     doubted.remove(item.table());
                     if (item.stage() == Stage.PROMOTED) {
                         lookAgain(item, item.move().retain());

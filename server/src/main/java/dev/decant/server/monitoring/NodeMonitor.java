@@ -1,5 +1,6 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.mover.nodes.LateReports;
 import dev.decant.mover.nodes.NodeReports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
@@ -63,6 +64,7 @@ public final class NodeMonitor {
     private final Map<String, NodeRef> nodes = new TreeMap<>();
     private final Map<Long, Group> groups = new TreeMap<>();
     private final NodeReports asker;
+    private final LateReports late;
     private NodeRegister.Standings standings = NodeRegister.Standings.NONE;
     private CompletableFuture<Void> learning = Async.done();
     private boolean hasLearnt;
@@ -73,6 +75,7 @@ public final class NodeMonitor {
         this.store = store;
         this.loop = store.loop();
         this.asker = new NodeReports(store);
+        this.late = new LateReports(store);
         this.refreshing = new PeriodicTask(
                 loop, store.events(), () -> hasLearnt ? REFRESH : REUSE, () -> learn(store.metadata()::poll));
     }
@@ -121,9 +124,11 @@ public final class NodeMonitor {
             boolean hasCatalog = learning.isDone();
             List<NodeRef> shown =
                     nodes.values().stream().filter(it -> sites.test(it.site())).toList();
-            return asker.ask(shown.stream()
-                            .filter(it -> !standings.of(it).stage().isRemoved())
-                            .toList())
+            List<NodeRef> asked = shown.stream()
+                    .filter(it -> !standings.of(it).stage().isRemoved())
+                    .toList();
+            return asker.ask(asked)
+                    .thenApply(heard -> late.addTo(heard, asked))
                     .thenCompose(reports -> asker.atMost(
                                     NodeReports.PATIENCE,
                                     hasCatalog ? asker.readDoubtful(groups.values(), sites, reports) : Async.done())

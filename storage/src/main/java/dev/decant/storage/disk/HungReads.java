@@ -1,9 +1,6 @@
 package dev.decant.storage.disk;
 
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,26 +11,20 @@ import java.util.function.Supplier;
  * of the idle class may get no core for as long. So a read hangs only while its thread waits in the kernel and uses no CPU.
  */
 final class HungReads {
-    private static final ThreadLocal<Optional<Path>> STATUS = ThreadLocal.withInitial(HungReads::statusFile);
+    private static final ThreadLocal<Optional<KernelThread>> STATUS = ThreadLocal.withInitial(KernelThread::current);
 
     private static final class Read {
         final Thread thread = Thread.currentThread();
-        final Optional<Path> status = STATUS.get();
+        final Optional<KernelThread> status = STATUS.get();
         long cpuNanos = -1;
         int looks;
 
         boolean standsStill() {
             long before = cpuNanos;
             cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
-            return cpuNanos == before && thread.getState() == Thread.State.RUNNABLE && isAsleep();
-        }
-
-        private boolean isAsleep() {
-            try {
-                return status.isPresent() && !Files.readString(status.get()).contains(") R ");
-            } catch (IOException ended) {
-                return false;
-            }
+            return cpuNanos == before
+                    && thread.getState() == Thread.State.RUNNABLE
+                    && status.filter(KernelThread::isAsleep).isPresent();
         }
     }
 
@@ -57,13 +48,5 @@ final class HungReads {
             isAnyHung |= read.looks >= SyncWriter.LOOKS_AT_A_STALL;
         }
         return isAnyHung;
-    }
-
-    private static Optional<Path> statusFile() {
-        try {
-            return Optional.of(Path.of("/proc/thread-self/stat").toRealPath());
-        } catch (IOException none) {
-            return Optional.empty();
-        }
     }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class SyncWriter {
     private boolean isClosing;
     private Tally tally;
     private volatile @Nullable Uncounted uncounted;
+    private volatile Optional<KernelThread> writing = Optional.empty();
     private @Nullable Uncounted lookedAt;
     private int looksAtIt;
 
@@ -109,13 +111,18 @@ final class SyncWriter {
     /**
      * Fails the disk if one write has been under way for {@link #LOOKS_AT_A_STALL} calls of this, so that its replica stops
      * voting and its node says why. Looks are counted, and not time, since a paused process is no stalled disk.
+     * Nor is one that gets no core: closing its replica would only add a replay of the log to its work.
      */
     @SuppressWarnings("ReferenceEquality") // that very write
     void lookForStall() {
         Uncounted now = uncounted;
-        looksAtIt = now != null && now == lookedAt ? looksAtIt + 1 : 1;
+        if (now == null || now != lookedAt) {
+            looksAtIt = 0;
+        } else if (writing.filter(KernelThread::mayLackCpu).isPresent()) {
+            return;
+        }
         lookedAt = now;
-        if (looksAtIt == LOOKS_AT_A_STALL) {
+        if (++looksAtIt == LOOKS_AT_A_STALL) {
             database.fail(Failures.passing("a write to " + database.folder() + " does not end"));
         }
     }
@@ -209,6 +216,7 @@ final class SyncWriter {
     }
 
     private void work() {
+        writing = KernelThread.current();
         try {
             for (List<Job> jobs = next(); !jobs.isEmpty(); jobs = next()) {
                 perform(jobs);

@@ -1,0 +1,106 @@
+package dev.decant.sim.nodes;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.nodes.LateReports;
+import dev.decant.mover.nodes.NodeReports;
+import dev.decant.operations.plan.MovePlan;
+import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.World;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.port.StoreLimits;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SlowNodesTest {
+    private record Narrow(int lanes, int movesAtOnce, int batchQueue) implements Limits {}
+
+    @Test
+    void aSlowNodeHasAReportUntilItFallsSilent() {
+        World world = StoreWorld.founded(1, SimulatedStore.Shape.of(1, StoreLimits.STANDARD), "east");
+        SimulatedNode slow = world.nodes().node("east-hot1");
+        world.nodes().network().intercept(call -> {
+            if (call.address().equals(slow.self().address())) {
+                call.holdAnswer(send -> world.timeline().after(ofSeconds(20).toNanos(), send));
+            }
+            return false;
+        });
+        StoreClient client = world.nodes().clientIn(0);
+        world.await(client.charters().get());
+        NodeReports prompt = new NodeReports(client);
+        LateReports late = new LateReports(client);
+        List<NodeRef> asked = List.of(slow.self());
+        Supplier<Map<String, NodeCalls.Report>> look = () -> late.addTo(world.await(prompt.ask(asked)), asked);
+
+        assertThat(look.get()).isEmpty();
+        for (int looks = 0; looks < 4; looks++) {
+            world.runFor(ofSeconds(25));
+            assertThat(look.get()).containsOnlyKeys("east-hot1");
+        }
+        slow.machine().pause(ofSeconds(600).toNanos());
+        world.runFor(ofSeconds(55));
+        assertThat(look.get()).isEmpty();
+    }
+
+    /** The stuck moves come first, and are enough to fill the lanes of chunks, the mover's admission and the batch's queue. */
+    @Test
+    void theMovesOfASlowGroupDoNotHoldUpABatchsOthers() {
+        StoreWorld store = new StoreWorld(
+                1,
+                new SimulatedStore.Shape(
+                        Map.of("catalog", 1, "hot", 9, "cold", 3), ofSeconds(10), StoreLimits.STANDARD),
+                new Narrow(1, 4, 2),
+                "east");
+        Map<Long, List<String>> byGroup = new TreeMap<>();
+        for (int number = 0; byGroup.values().stream().allMatch(it -> it.size() < 7); number++) {
+            String table = "t" + number;
+            store.create(table, "hot", 1);
+            Storage storage =
+                    store.ask(role -> role.tables().describe(table)).primary().orElseThrow();
+            byGroup.computeIfAbsent(storage.runs().get(0).group(), first -> new ArrayList<>())
+                    .add(table);
+        }
+        long slow = byGroup.entrySet().stream()
+                .filter(it -> it.getValue().size() == 7)
+                .findAny()
+                .orElseThrow()
+                .getKey();
+        Function<Long, List<SimulatedNode>> nodesOf =
+                group -> store.world().nodes().trios().of(group, 0).members().stream()
+                        .map(Member::node)
+                        .toList();
+        List<String> others = byGroup.entrySet().stream()
+                .filter(it -> Collections.disjoint(nodesOf.apply(it.getKey()), nodesOf.apply(slow)))
+                .flatMap(it -> it.getValue().stream())
+                .toList();
+        assertThat(others).isNotEmpty();
+        nodesOf.apply(slow)
+                .forEach(it -> it.workers()
+                        .follow(new BackgroundPolicy(0, 0, 1, ofSeconds(240).toMillis())));
+
+        String plan = Stream.concat(byGroup.get(slow).stream(), others.stream())
+                .map(table -> table + " placement=cold retain=0s")
+                .collect(Collectors.joining("\n", "batch b\n", ""));
+        store.ask(role -> role.batches().apply(MovePlan.parse(plan), "test"));
+        IntSupplier promoted = () ->
+                store.ask(role -> role.batches().status("b")).progress().moves().promoted();
+        store.world().runFor(ofSeconds(200));
+        assertThat(promoted.getAsInt()).isEqualTo(others.size());
+        store.world().runFor(ofSeconds(100));
+        assertThat(promoted.getAsInt()).isEqualTo(others.size() + 7);
+    }
+}
