@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.sim.World;
 import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.store.transfer.TransferCalls;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +45,7 @@ class ReturnsTest {
     void itServesItsOtherShardsAndNotThatOneAlsoAfterAKill() {
         assertThat(returned.node().report().replicas()).isNotEmpty().allMatch(NodeCalls.ReplicaReport::votes);
         assertThat(returned.node().report().waitingFor()).contains("copying the shards that it missed");
+        assertThat(shardsOn(returned)).isEqualTo(shardsOn(neighbour));
         neighbour.kill();
         for (int kills = 0; kills < 2; kills++) {
             assertThat(store.get("east", "old", "k")).contains("1");
@@ -67,5 +71,12 @@ class ReturnsTest {
         mayCopy = false;
         assertThat(returned.node().report().isReady()).isTrue();
         assertThat(store.get("east", "moved", "k")).contains("2");
+    }
+
+    private static List<Shard> shardsOn(SimulatedNode node) {
+        return node.node().replicas().stream()
+                .flatMap(it -> it.shards().stream())
+                .map(ShardRecord::shard)
+                .toList();
     }
 }

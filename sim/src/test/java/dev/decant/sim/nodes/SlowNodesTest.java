@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,7 +52,7 @@ class SlowNodesTest {
             world.runFor(ofSeconds(25));
             assertThat(look.get()).containsOnlyKeys("east-hot1");
         }
-        slow.machine().pause(ofSeconds(600).toNanos());
+        slow.machine().pause(ofMinutes(10).toNanos());
         world.runFor(ofSeconds(55));
         assertThat(look.get()).isEmpty();
     }
@@ -90,7 +91,7 @@ class SlowNodesTest {
         assertThat(others).isNotEmpty();
         nodesOf.apply(slow)
                 .forEach(it -> it.workers()
-                        .follow(new BackgroundPolicy(0, 0, 1, ofSeconds(240).toMillis())));
+                        .follow(new BackgroundPolicy(0, 0, 1, ofMinutes(4).toMillis())));
 
         String plan = Stream.concat(byGroup.get(slow).stream(), others.stream())
                 .map(table -> table + " placement=cold retain=0s")

@@ -65,6 +65,7 @@ final class Join {
                     answers.add(met.answer());
                     missed.addAll(met.fills());
                 }))
+                .thenCompose(met -> recordMissedShards())
                 .thenCompose(met -> isInDoubt() ? remains.takeBack().thenCompose(taken -> lookFurther()) : Async.done())
                 .thenRun(this::requireQuorums)
                 .thenCompose(agreed ->
@@ -196,6 +197,13 @@ final class Join {
                                 .thenAccept(met::add))
                 .thenCompose(all -> meetings.copyFillsThatCannotWait(met))
                 .thenApply(copied -> met);
+    }
+
+    /** A damaged folder may have lost its shards' names, and is searched for those that the replica knows once it votes. */
+    private CompletableFuture<Void> recordMissedShards() {
+        return missed.stream().allMatch(it -> core.state().knows(it.shard()))
+                ? Async.done()
+                : core.queue().submit(commit -> missed.forEach(it -> commit.know(it.shard())));
     }
 
     /** A neighbour that does not vote, or does not exist, may lack the same writes as this replica. */
