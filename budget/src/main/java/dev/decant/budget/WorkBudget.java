@@ -87,7 +87,7 @@ public class WorkBudget {
         }
     }
 
-    /** Whether a move has had a turn lately. */
+    /** Whether a move has had a turn lately, holds aside. */
     public boolean isFilling() {
         return fillsUntil - System.nanoTime() > 0;
     }
@@ -124,7 +124,11 @@ public class WorkBudget {
     /** Several processes repeat the policy, so a hold counts only the first time that it is heard of. */
     public synchronized NodeLoad follow(BackgroundPolicy told, String node) {
         if (told.holdStamp() > policy.holdStamp()) {
-            queue.holdFor(Duration.ofMillis(told.holdMillis()));
+            Duration hold = Duration.ofMillis(told.holdMillis());
+            queue.holdFor(hold);
+            if (isFilling()) {
+                fillsUntil = System.nanoTime() + hold.plus(FILLS_LINGER).toNanos();
+            }
         }
         policy = policy.updatedBy(told);
         return new NodeLoad(node, percent(requests), percent(share()), queue.waiting());
@@ -145,7 +149,8 @@ public class WorkBudget {
         sampledNanos += spentSince;
         double spent = spentSince / machineNanos;
         double most = (double) requestCount.sumThenReset() * MOST_NANOS_PER_REQUEST / machineNanos;
-        requests += WEIGHT_OF_A_SAMPLE * (Math.min(most, now.busyShareSince(ticks) - spent) - requests);
+        double taken = Math.min(most, now.busyShareSince(ticks) - spent) * now.stretchSince(ticks);
+        requests += WEIGHT_OF_A_SAMPLE * (Math.min(1, taken) - requests);
         ticks = now;
         queue.setCores(Math.max(cores() * LEAST_PART_LEFT, cores() - cores * chargedNanos / machineNanos));
         chargedNanos = 0;

@@ -51,6 +51,12 @@ final class RocksEngine implements AutoCloseable {
     /** Every fourth one has a whole level written again. With small ones a batch of moves outruns that. Journal 2120. */
     private static final long CATALOG_BUFFER_BYTES = 16 << 20;
 
+    /**
+     * No file is built that lies above more than this. By default a few of clients' rows could share one with a purge's deletion,
+     * which then had the gigabyte below them written again. Journal 2360.
+     */
+    private static final long COMPACTION_BYTES = 5 * FILE_BYTES / 2;
+
     private static final long REFILL_MICROS = 10_000;
 
     private final Cache cache;
@@ -173,6 +179,7 @@ final class RocksEngine implements AutoCloseable {
                 // Each one makes the next read sort them all again.
                 .setMemtableMaxRangeDeletions(1000)
                 .setTargetFileSizeBase(FILE_BYTES)
+                .setMaxCompactionBytes(COMPACTION_BYTES)
                 .setMaxBytesForLevelBase(4 * bufferBytes)
                 .setLevel0SlowdownWritesTrigger(2 * FAR_BEHIND_FILES)
                 .setLevel0StopWritesTrigger(3 * FAR_BEHIND_FILES)

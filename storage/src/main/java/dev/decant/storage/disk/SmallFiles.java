@@ -20,7 +20,7 @@ final class SmallFiles {
 
     private final Database database;
     private final int many;
-    private long filesWhenDone;
+    private volatile long filesWhenDone;
 
     SmallFiles(Database database, int many) {
         this.database = database;
@@ -30,8 +30,10 @@ final class SmallFiles {
     /** Blocks while it compacts. One thread calls it, every second or so. */
     void merge(BooleanSupplier isHeld) {
         long files = count();
-        filesWhenDone = Math.min(filesWhenDone, files);
-        if (files < many || files <= filesWhenDone + many / 10 || isHeld.getAsBoolean()) {
+        if (files < filesWhenDone) {
+            filesWhenDone = files;
+        }
+        if (!areMany() || isHeld.getAsBoolean()) {
             return;
         }
         // Only some at a time, since the space of purges waits for the same thread.
@@ -47,6 +49,11 @@ final class SmallFiles {
             saved += run.size() - 1;
         }
         filesWhenDone = count();
+    }
+
+    boolean areMany() {
+        long files = count();
+        return files >= many && files > filesWhenDone + many / 10;
     }
 
     private long count() {

@@ -16,8 +16,10 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileMetaData;
 
@@ -40,6 +42,9 @@ final class SpaceReclaimer {
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
     private static final long LEAST_GAIN_BYTES = 64 << 10;
     private static final int MOST_BYTES_READ_FOR_ONE_GAINED = 10;
+
+    /** Writers wait while ranges are checked and their files dropped. */
+    private static final int RANGES_DROPPED_AT_ONCE = 8;
 
     /** Beyond these, ranges are left to ordinary compaction. */
     private static final int MOST_RANGES = 20_000;
@@ -85,14 +90,19 @@ final class SpaceReclaimer {
         return !notWorthIt.containsAll(waiting);
     }
 
+    /** Whether a range has waited as long as any may. */
+    boolean hasDue() {
+        return waiting.stream().anyMatch(SpaceReclaimer::isDue);
+    }
+
     /**
      * Blocks while it compacts. One thread calls it, every second or so.
      *
-     * @param isPatient has it only drop whole files, until a range is due. During a batch, the same files would else be written again after every few purges
+     * @param isPatient has it wait until a range is due. During a batch, the same files would else be written again after every few purges
      */
     void reclaim(BooleanSupplier isHeld, boolean isPatient) {
         writer.hurry();
-        if (waiting.isEmpty() || isHeld.getAsBoolean()) {
+        if (waiting.isEmpty() || isHeld.getAsBoolean() || (isPatient && !hasDue())) {
             return;
         }
         // The ranges are listed first, so that a snapshot which is taken meanwhile is later than all of them.
@@ -111,7 +121,7 @@ final class SpaceReclaimer {
                             .toList());
         }
         stripped = new HashSet<>(free);
-        if ((isPatient || notWorthIt.containsAll(free)) && free.stream().noneMatch(SpaceReclaimer::isDue)) {
+        if (notWorthIt.containsAll(free) && free.stream().noneMatch(SpaceReclaimer::isDue)) {
             return;
         }
         Set<Deleted> left = new HashSet<>();
@@ -132,10 +142,6 @@ final class SpaceReclaimer {
         notWorthIt = left;
     }
 
-    /**
-     * Dropping a file takes no heed of what is in it. So no write may come between the check that the range is empty and the
-     * drop. And the file may hold the very deletion, without which older rows would come back, so that is written again.
-     */
     private void dropWholeFiles(Column column, List<KeyRange> ranges) {
         List<SstFileMetaData> files = ranges.isEmpty() ? List.of() : filesOf(column);
         List<KeyRange> large = ranges.stream()
@@ -144,28 +150,39 @@ final class SpaceReclaimer {
         if (large.isEmpty()) {
             return;
         }
-        ColumnFamilyHandle handle = database.handle(column);
         // Else a lost log would undo the deletion, and all that came with it, but not bring the rows back.
         database.flush();
-        // The files are unlinked by this thread, afterwards, so that writers do not wait for that.
-        database.run(RocksDB::disableFileDeletions);
-        writer.alone(rocks -> {
-                    List<KeyRange> empty =
-                            large.stream().filter(this::hasNoRows).toList();
-                    if (empty.isEmpty()) {
-                        return;
-                    }
-                    writer.commit(rocks, batch -> {
-                        for (KeyRange range : empty) {
-                            batch.deleteRange(handle, range.from(), range.to());
-                        }
-                    });
-                    for (KeyRange range : empty) {
-                        rocks.deleteFilesInRanges(handle, List.of(range.from(), range.to()), false);
-                    }
-                })
-                .join();
-        database.run(RocksDB::enableFileDeletions);
+        for (int first = 0; first < large.size(); first += RANGES_DROPPED_AT_ONCE) {
+            // This look brings into memory what the writing thread's will read.
+            List<KeyRange> some = large.subList(first, Math.min(large.size(), first + RANGES_DROPPED_AT_ONCE)).stream()
+                    .filter(this::hasNoRows)
+                    .toList();
+            // The files are unlinked by this thread, afterwards, so that writers do not wait for that.
+            database.run(RocksDB::disableFileDeletions);
+            writer.alone(rocks -> dropIfEmpty(rocks, database.handle(column), some))
+                    .join();
+            database.run(RocksDB::enableFileDeletions);
+        }
+    }
+
+    /**
+     * Dropping a file takes no heed of what is in it. So no write may come between the check that the range is empty and the
+     * drop. And the file may hold the very deletion, without which older rows would come back, so that is written again.
+     */
+    private void dropIfEmpty(RocksDB rocks, ColumnFamilyHandle handle, List<KeyRange> ranges) throws RocksDBException {
+        List<KeyRange> empty = ranges.stream().filter(this::hasNoRows).toList();
+        if (empty.isEmpty()) {
+            return;
+        }
+        writer.commit(rocks, batch -> {
+            for (KeyRange range : empty) {
+                batch.deleteRange(handle, range.from(), range.to());
+            }
+        });
+        rocks.deleteFilesInRanges(
+                handle,
+                empty.stream().flatMap(it -> Stream.of(it.from(), it.to())).toList(),
+                false);
     }
 
     private boolean hasNoRows(KeyRange range) {

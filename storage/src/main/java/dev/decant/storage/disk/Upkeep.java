@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ final class Upkeep implements AutoCloseable {
     private static final long NANOS_PER_BYTE = 10;
 
     private static final long LEAST_BYTES_PER_SECOND = 4 << 20;
+
+    /** Beside fills, no compaction begins with fewer files than these in level 0. RocksDB would begin at four, or at any purge. */
+    private static final int FILES_PUT_OFF = 6;
 
     /** Compaction's part of the budget while moves want it too. */
     private static final double PART_BESIDE_FILLS = 0.25;
@@ -131,12 +135,27 @@ final class Upkeep implements AutoCloseable {
     }
 
     void reclaim() {
-        Disks.Space space = room.space();
-        boolean isPatient = budget.isFilling() && space.freeBytes() > space.usedBytes();
+        boolean isPatient = isPatient();
         forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld, isPatient));
         forEachDisk(disk -> disk.eraser().work(budget::isHeld));
         forEachDisk(disk -> disk.smallFiles().merge(budget::isHeld));
         forEachDisk(disk -> disk.scrubber().checkIfDue(System.nanoTime(), budget::isHeld));
+    }
+
+    /** While tables move, much of what a compaction would write is about to be purged. */
+    private boolean isPatient() {
+        Disks.Space space = room.space();
+        return budget.isFilling() && space.freeBytes() > space.usedBytes();
+    }
+
+    private static boolean canWait(RocksDisk disk) {
+        Database database = disk.database();
+        return !database.profile().hasLines()
+                && running(disk) == 0
+                && !disk.eraser().isBusy()
+                && !disk.reclaimer().hasDue()
+                && !disk.smallFiles().areMany()
+                && database.handles().stream().allMatch(it -> newFiles(database, it) < FILES_PUT_OFF);
     }
 
     /** How many disks have a flush, a compaction or reclaiming under way or due. */
@@ -164,7 +183,8 @@ final class Upkeep implements AutoCloseable {
         turns.look(room.usableBytes(), List.copyOf(disks), disk -> disk.isTidying() || running(disk) > 0);
         halted.removeIf(RocksDisk::isClosing);
         Set<RocksDisk> farBehind = new HashSet<>();
-        if (isHeld || isDeferred || turns.isShort() || compacted > 0 || !halted.isEmpty()) {
+        boolean isPatient = isPatient();
+        if (isHeld || isDeferred || isPatient || turns.isShort() || compacted > 0 || !halted.isEmpty()) {
             forEachDisk(disk -> {
                 if (isFarBehind(disk.database())) {
                     farBehind.add(disk);
@@ -179,8 +199,9 @@ final class Upkeep implements AutoCloseable {
             bringToGates();
         }
         forEachDisk(disk -> {
-            boolean waits =
-                    isHeld ? !(standsStill && running(disk) > 0 && isStill(disk)) : isDeferred && !disk.isTidying();
+            boolean waits = isHeld
+                    ? !(standsStill && running(disk) > 0 && isStill(disk))
+                    : (isDeferred && !disk.isTidying()) || (isPatient && canWait(disk));
             setHalted(disk, !turns.allows(disk) || (waits && !farBehind.contains(disk)));
         });
         double cores = budget.cores() * (budget.isFilling() ? PART_BESIDE_FILLS : 1);
@@ -228,11 +249,14 @@ final class Upkeep implements AutoCloseable {
 
     private static boolean isFarBehind(Database database) {
         return database.handles().stream()
-                .anyMatch(column ->
-                        database.use(rocks -> Long.parseLong(rocks.getProperty(column, "rocksdb.num-files-at-level0"))
-                                        >= RocksEngine.FAR_BEHIND_FILES
-                                || rocks.getLongProperty(column, "rocksdb.estimate-pending-compaction-bytes")
+                .anyMatch(column -> newFiles(database, column) >= RocksEngine.FAR_BEHIND_FILES
+                        || database.use(
+                                rocks -> rocks.getLongProperty(column, "rocksdb.estimate-pending-compaction-bytes")
                                         >= RocksEngine.FAR_BEHIND_BYTES));
+    }
+
+    private static long newFiles(Database database, ColumnFamilyHandle column) {
+        return Long.parseLong(database.use(rocks -> rocks.getProperty(column, "rocksdb.num-files-at-level0")));
     }
 
     private void watch() {

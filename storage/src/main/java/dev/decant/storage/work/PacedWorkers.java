@@ -34,7 +34,10 @@ public final class PacedWorkers implements Workers {
     private static final long MOST_NANOS_AT_ONCE = Duration.ofMillis(5).toNanos();
 
     /** What a piece costs outside its own thread, in the loop, the network and the disk, for each of its own nanoseconds. */
-    private static final double ELSEWHERE = 0.4;
+    private static final double ELSEWHERE = 0.25;
+
+    /** And what it costs there however small it is: its calls, its snapshot, and its part of an ingest. */
+    private static final long ELSEWHERE_NANOS = Duration.ofMillis(1).toNanos();
 
     /** A piece that takes longer may be waiting for a disk, and holds back no other. */
     private static final long LONGEST_PIECE_NANOS = Duration.ofMillis(100).toNanos();
@@ -128,7 +131,7 @@ public final class PacedWorkers implements Workers {
         private synchronized void enter(double cores) {
             long deadline = System.nanoTime() + LONGEST_PIECE_NANOS;
             try {
-                while (running > 0 && running + 1 > cores && deadline - System.nanoTime() > 0) {
+                while (running > 0 && running >= cores && deadline - System.nanoTime() > 0) {
                     TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
                 }
             } catch (InterruptedException e) {
@@ -179,7 +182,7 @@ public final class PacedWorkers implements Workers {
                     piece.run();
                 } finally {
                     long used = threadCpuNanos.getAsLong() - before;
-                    long cost = (long) (used * (1 + ELSEWHERE));
+                    long cost = (long) (used * (1 + ELSEWHERE)) + (priority.isOfMove() ? ELSEWHERE_NANOS : 0);
                     lastNanos = cost;
                     owedNanos.addAndGet(cost - paid);
                     if (givesWay) {

@@ -27,6 +27,8 @@ final class ShardSizes {
     /** Writes are slight up to this, or up to an eighth of the shard. */
     private static final long SLIGHT_BYTES = 64 << 10;
 
+    private static final long ESTIMATED_BYTES = 1 << 20;
+
     private static final Duration KEPT_FOR = Duration.ofMinutes(10);
 
     /** A filled shard gets no row without a change to one of these. */
@@ -74,7 +76,7 @@ final class ShardSizes {
             if (last != null && last.size.stage.equals(stage)) {
                 sizes.put(shard, last.size.bytes);
             } else if (last != null && isNear(last, stage.record)) {
-                rough.put(shard, last.size.bytes);
+                (isWithinItsError(last) ? sizes : rough).put(shard, last.size.bytes);
             }
         }
         if (rough.size() > FEW_SHARDS) {
@@ -98,6 +100,13 @@ final class ShardSizes {
                 && last.size.bytes > 0
                 && bytesWrittenSince.getOrDefault(now.shard(), Long.MAX_VALUE)
                         <= Math.max(SLIGHT_BYTES, last.size.bytes / 8);
+    }
+
+    /** The size of a large shard is only an estimate, and another would be no better. */
+    private boolean isWithinItsError(Kept last) {
+        return last.size.bytes > ESTIMATED_BYTES
+                && bytesWrittenSince.getOrDefault(last.size.stage.record.shard(), Long.MAX_VALUE)
+                        <= last.size.bytes / 32;
     }
 
     /** A piece that began after the call is fresh enough for it, whoever it was for. */
