@@ -38,7 +38,7 @@ public class WorkBudget {
      * Where requests take this much of the machine, background work gets half of what they leave. Beyond it, twice the
      * requests get about half the work beside them, so that every node adds about as much to the site's slowest requests.
      */
-    private static final double FEW_REQUESTS = 0.15;
+    private static final double FEW_REQUESTS = 0.12;
 
     /** The same for a node that was sized for only a part of its machine. Its neighbours' work uses the same disk and caches. */
     private static final double FEW_REQUESTS_IF_SHARED = 0.035;

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  */
 final class Courier {
     private static final int FAR_PARTS_AT_ONCE = 16;
+    private static final int MOST_NEAR_PARTS_AT_ONCE = 4;
 
     /** A loop's timers are no finer. */
     private static final Duration LEAST_REST = Duration.ofMillis(2);
@@ -80,7 +81,7 @@ final class Courier {
         Duration timeout = bench.limits().callTimeout().multipliedBy(3);
         return Async.forEach(
                         IntStream.range(0, parts.size()).boxed().toList(),
-                        to.site().equals(bench.site()) ? 1 : FAR_PARTS_AT_ONCE,
+                        to.site().equals(bench.site()) ? nearPartsAtOnce() : FAR_PARTS_AT_ONCE,
                         index -> restBefore(parts.get(index), turn)
                                 .thenCompose(rested -> bench.quorums()
                                         .peers()
@@ -90,6 +91,11 @@ final class Courier {
                                                 new TransferCalls.Part(id, index, parts.get(index)),
                                                 timeout)))
                 .thenCompose(sent -> bench.errands().run(to, TransferCalls.LOAD, load, wanted));
+    }
+
+    /** Clients' calls queue behind the parts that are on their way. A node with cores to spare has few clients, or a quick network. */
+    private int nearPartsAtOnce() {
+        return (int) Math.max(1, Math.min(MOST_NEAR_PARTS_AT_ONCE, 2 * (bench.ports().workers().cores() - 1.5)));
     }
 
     private CompletableFuture<Void> restBefore(byte[] part, Turn turn) {
