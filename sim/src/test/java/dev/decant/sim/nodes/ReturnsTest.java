@@ -1,9 +1,11 @@
 package dev.decant.sim.nodes;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.sim.World;
 import dev.decant.store.call.NodeCalls;
@@ -12,6 +14,7 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.transfer.TransferCalls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A node has lost its power, and a table has been moved into its groups meanwhile. It cannot copy that one yet. */
@@ -21,6 +24,7 @@ class ReturnsTest {
     private final SimulatedNode returned = store.node("east-hot1");
     private final SimulatedNode neighbour = store.node("east-hot2");
     private boolean mayCopy;
+    private int written = 2;
 
     ReturnsTest() {
         store.create("old", "hot", 1);
@@ -71,6 +75,33 @@ class ReturnsTest {
         mayCopy = false;
         assertThat(returned.node().report().isReady()).isTrue();
         assertThat(store.get("east", "moved", "k")).contains("2");
+    }
+
+    @Test
+    void rebootsInTurnAmidMovesFailNoRequest() {
+        mayCopy = true;
+        int shards = 2;
+        for (SimulatedNode node : List.of(neighbour, store.node("east-hot3"), returned)) {
+            CompletableFuture<Void> stopped =
+                    node.node().awaitSafeStop(obstacle -> {}).thenRun(node::cutPower);
+            serveUntil(stopped::isDone);
+            shards *= 2;
+            MoveStatus move = store.move("moved", "hot", shards);
+            serveUntil(() ->
+                    store.ask(role -> role.moves().status("moved", move.id())).step() == Step.PURGED);
+            node.restart();
+        }
+        store.end();
+    }
+
+    private void serveUntil(BooleanSupplier isOver) {
+        for (int rounds = 0; !isOver.getAsBoolean(); rounds++) {
+            assertThat(rounds).isLessThan(3000);
+            String document = Integer.toString(++written);
+            store.put("east", "moved", "k", document);
+            assertThat(store.get("east", "moved", "k")).contains(document);
+            world.runFor(ofMillis(10));
+        }
     }
 
     private static List<Shard> shardsOn(SimulatedNode node) {
