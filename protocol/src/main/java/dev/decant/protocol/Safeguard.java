@@ -139,6 +139,12 @@ public enum Safeguard {
     ROLLBACK_NEEDS_MARKERS,
     /** A replica that carries for itself alone adds no key with a row from below the floor. {@code Handover} */
     LATE_CARRY_REVIVES_NOTHING,
+    /** But it does add one that no collected marker can have overruled. {@code LateRows} */
+    LATE_CARRY_KEEPS_WRITES,
+    /** A collection that has not heard every replica lists the markers that it drops. {@code AbsentReplicas} */
+    LIST_FOR_THE_ABSENT,
+    /** A move whose target a later collection has replaced is erased only once that one is. {@code Erasures} */
+    ERASURE_AWAITS_LATER,
     /** If it has left such a row out, it leaves no receipt. {@code Carrier} */
     NO_RECEIPT_FOR_WITHHELD,
     /** A feed adds no such key either, from a copy that is not live. {@code Documents} */

@@ -231,19 +231,23 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                                 shard,
                                                 table,
                                                 keeper.orElseThrow(),
-                                                incarnation.markerFloor(),
+                                                sieveOf(table, incarnation),
                                                 site)))));
     }
 
+    /** For late carries and purges. */
+    static Optional<Sieve> sieveOf(String table, TableIncarnation incarnation) {
+        return Sieve.at(incarnation.markerFloor(), table, incarnation.number());
+    }
+
     /** Gives the keeper's quorum all that one replica has of a copy which no client reads. */
-    CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, long markerFloor) {
-        return carryLate(holder, shard, table, keeper, markerFloor, holder.site());
+    CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve) {
+        return carryLate(holder, shard, table, keeper, sieve, holder.site());
     }
 
     private CompletableFuture<Void> carryLate(
-            Holder holder, Shard shard, String table, Storage keeper, long markerFloor, String site) {
-        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0)
-                .through(Sieve.at(markerFloor));
+            Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve, String site) {
+        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0).through(sieve);
         return replicas.isGone(keeper)
                 .thenCompose(isGone -> isGone
                         ? CompletableFuture.completedFuture(Outcome.DONE)
@@ -266,7 +270,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
      * @param keeper absent for a deleted table
      */
     CompletableFuture<Void> purge(
-            Owner owner, Storage storage, Optional<Storage> keeper, long markerFloor, BooleanSupplier wanted) {
+            Owner owner, Storage storage, Optional<Storage> keeper, Optional<Sieve> sieve, BooleanSupplier wanted) {
         return owners.record(storage, owner)
                 .thenCompose(recorded -> replicas.isHere(storage))
                 .thenCompose(isHere -> !isHere
@@ -275,13 +279,13 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                 storage,
                                 shard -> replicas.answering(replicas.site(), shard)
                                         .thenCompose(answers -> Async.map(
-                                                answers, it -> purge(it.from(), shard, keeper, markerFloor, wanted)))));
+                                                answers, it -> purge(it.from(), shard, keeper, sieve, wanted)))));
     }
 
     CompletableFuture<Outcome> purge(
-            Holder holder, Shard shard, Optional<Storage> keeper, long markerFloor, BooleanSupplier wanted) {
+            Holder holder, Shard shard, Optional<Storage> keeper, Optional<Sieve> sieve, BooleanSupplier wanted) {
         List<Shard> keepers = keeper.map(it -> keepersOf(shard, it)).orElse(List.of());
-        Carry carry = new Carry(shard, keepers, false, WorkPriority.COMPACTION, 0).through(Sieve.at(markerFloor));
+        Carry carry = new Carry(shard, keepers, false, WorkPriority.COMPACTION, 0).through(sieve);
         return keeper.map(it -> replicas.hostOf(it, holder.site()).thenApply(carry::into))
                 .orElse(CompletableFuture.completedFuture(carry))
                 .thenCompose(order -> replicas.errands().run(holder, TransferCalls.PURGE, order, wanted));

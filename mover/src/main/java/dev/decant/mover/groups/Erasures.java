@@ -3,6 +3,7 @@ package dev.decant.mover.groups;
 import dev.decant.mover.catalog.CollectionBoard;
 import dev.decant.mover.catalog.CollectionBoard.Stage;
 import dev.decant.mover.config.Settings;
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.TableIncarnation;
@@ -12,6 +13,7 @@ import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
@@ -20,7 +22,9 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.transfer.CollectionNotes;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +59,10 @@ public final class Erasures {
 
         StorageOwners.Owner owner() {
             return new StorageOwners.Owner(table, incarnation);
+        }
+
+        CollectionNotes notesIn(MetadataStore metadata) {
+            return new CollectionNotes(metadata, table, incarnation);
         }
 
         /** The ids of one table's storages sort as their orders do. */
@@ -232,8 +240,8 @@ public final class Erasures {
                 return Async.done();
             }
             CompletableFuture<Stage> next = awaited.isEmpty()
-                    ? CompletableFuture.completedFuture(Stage.ERASED)
-                    : unchecked.isEmpty() ? wipe(job, work) : check(job, work, remaining);
+                    ? job.notesIn(ports.metadata()).dropListsUpTo(job.target).thenApply(dropped -> Stage.ERASED)
+                    : unchecked.isEmpty() ? wipe(job, work, remaining) : check(job, work, remaining);
             return next.thenCompose(stage -> board.record(stage, settings.site(), job.floor)
                             .thenRun(() -> {
                                 if (stage == Stage.ERASED) {
@@ -245,22 +253,72 @@ public final class Erasures {
     }
 
     private CompletableFuture<Stage> check(Job job, SiteErasure work, List<Storage> remaining) {
-        return work.countMarkers(counted.contains(job) ? List.of() : remaining).thenCompose(markers -> {
-            if (markers > 0) {
-                ports.events().record(Event.MARKERS_KEPT, job.table, job.target);
-                return CompletableFuture.completedFuture(Stage.KEPT);
-            }
-            counted.add(job);
-            return work.requireFeedsPassed().thenApply(passed -> Stage.CHECKED);
-        });
+        return hasKeptMarkers(job, work, remaining)
+                .thenCompose(hasKept -> hasKept
+                        ? CompletableFuture.completedFuture(Stage.KEPT)
+                        : work.requireFeedsPassed().thenApply(passed -> Stage.CHECKED));
     }
 
-    /** A ballot's value names its key until it is done. */
-    private CompletableFuture<Stage> wipe(Job job, SiteErasure work) {
+    private CompletableFuture<Boolean> hasKeptMarkers(Job job, SiteErasure work, List<Storage> remaining) {
+        if (counted.contains(job)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return hasLaterMoveKeptAny(job, remaining)
+                .thenCompose(has -> has
+                        ? CompletableFuture.completedFuture(true)
+                        : work.countMarkers(remaining).thenApply(markers -> markers > 0))
+                .thenApply(has -> {
+                    if (has) {
+                        ports.events().record(Event.MARKERS_KEPT, job.table, job.target);
+                    } else {
+                        counted.add(job);
+                    }
+                    return has;
+                });
+    }
+
+    /**
+     * Once the target is gone, a count would miss the markers that it kept and a later move dropped. Their keys are in its logs until
+     * that move is erased, so this one goes by it.
+     */
+    private CompletableFuture<Boolean> hasLaterMoveKeptAny(Job job, List<Storage> remaining) {
+        String oldest = remaining.stream()
+                .map(Storage::id)
+                .min(Comparator.naturalOrder())
+                .orElse("");
+        return job.notesIn(ports.metadata())
+                .read()
+                .thenCompose(notes -> notes.stream()
+                        .map(CollectionNotes.Note::target)
+                        .filter(it -> it.compareTo(job.target) > 0
+                                && it.compareTo(oldest) <= 0
+                                && Safeguard.ERASURE_AWAITS_LATER.holds())
+                        .reduce((earlier, later) -> later)
+                        .map(latest -> new CollectionBoard(ports.metadata(), latest)
+                                .read()
+                                .thenApply(board -> {
+                                    if (!board.has(Stage.ERASED) && !board.has(Stage.KEPT)) {
+                                        throw new Unavailable("a later collecting move has yet to be erased");
+                                    }
+                                    return !board.has(Stage.ERASED);
+                                }))
+                        .orElseGet(() -> CompletableFuture.completedFuture(false)));
+    }
+
+    /** A ballot's value names its key until it is done. A replica that was away may have handed over old markers since the count. */
+    private CompletableFuture<Stage> wipe(Job job, SiteErasure work, List<Storage> remaining) {
         return (withRoundsFinished.contains(job) ? Async.done() : rounds.finishAll(job.tableRef()))
                 .thenRun(() -> withRoundsFinished.add(job))
                 .thenCompose(finished -> work.wipe())
-                .thenApply(wiped -> Stage.WIPED);
+                .thenCompose(wiped -> job.notesIn(ports.metadata()).read())
+                .thenCompose(notes -> {
+                    if (notes.stream().noneMatch(CollectionNotes.Note::hasList)) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    counted.remove(job);
+                    return hasKeptMarkers(job, work, remaining);
+                })
+                .thenApply(hasKept -> hasKept ? Stage.KEPT : Stage.WIPED);
     }
 
     private CompletableFuture<Void> close(Job job) {

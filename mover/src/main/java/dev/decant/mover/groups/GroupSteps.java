@@ -377,8 +377,12 @@ public final class GroupSteps implements StepWork {
                         retired,
                         settings.limits().copiesAtOnce(),
                         storage -> moves.awaitRelease()
-                                .thenCompose(released ->
-                                        copies.purge(owner, storage, keeper, incarnation.markerFloor(), task::isWanted))
+                                .thenCompose(released -> copies.purge(
+                                        owner,
+                                        storage,
+                                        keeper,
+                                        Copies.sieveOf(task.table(), incarnation),
+                                        task::isWanted))
                                 .thenRun(() -> ports.events()
                                         .record(Event.STORAGE_PURGED, task.subject(), storage.toString()))));
     }

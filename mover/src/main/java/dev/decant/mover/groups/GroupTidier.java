@@ -28,6 +28,7 @@ import dev.decant.store.format.LogVector;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
+import dev.decant.store.transfer.Sieve;
 import dev.decant.store.transfer.TransferCalls;
 import dev.decant.store.transfer.TransferCalls.AskInventory;
 import dev.decant.store.transfer.TransferCalls.Held;
@@ -295,7 +296,7 @@ public final class GroupTidier {
         }
         return copies.owners().hasEnded(owner).thenCompose(hasEnded -> {
             if (hasEnded) {
-                return purge(holder, held, Optional.empty(), 0);
+                return purge(holder, held, Optional.empty(), Optional.empty());
             }
             return readable.map(it -> attend(holder, held, owner.table(), it))
                     .orElseGet(() -> CompletableFuture.completedFuture(false));
@@ -317,7 +318,7 @@ public final class GroupTidier {
             return Async.forEach(
                             others,
                             1,
-                            it -> copies.carryLate(holder, held.shard(), table, it, incarnation.markerFloor()))
+                            it -> copies.carryLate(holder, held.shard(), table, it, Copies.sieveOf(table, incarnation)))
                     .thenApply(carried -> live.size() == 1);
         }
         boolean isPurged =
@@ -327,9 +328,10 @@ public final class GroupTidier {
                 || (isPurged && held.table().isEmpty());
         return (isMirror || !Safeguard.LATE_CARRY.holds()
                         ? Async.done()
-                        : copies.carryLate(holder, held.shard(), table, keeper.get(), incarnation.markerFloor()))
+                        : copies.carryLate(
+                                holder, held.shard(), table, keeper.get(), Copies.sieveOf(table, incarnation)))
                 .thenCompose(carried -> isPurged
-                        ? purge(holder, held, keeper, incarnation.markerFloor())
+                        ? purge(holder, held, keeper, Copies.sieveOf(table, incarnation))
                         : CompletableFuture.completedFuture(true));
     }
 
@@ -341,10 +343,11 @@ public final class GroupTidier {
     }
 
     /** Only begins it. */
-    private CompletableFuture<Boolean> purge(Holder holder, Held held, Optional<Storage> keeper, long markerFloor) {
+    private CompletableFuture<Boolean> purge(
+            Holder holder, Held held, Optional<Storage> keeper, Optional<Sieve> sieve) {
         Purge purge = new Purge(holder.id(), held.shard());
         if (purging.add(purge)) {
-            purges.pass(() -> copies.purge(holder, held.shard(), keeper, markerFloor, () -> true))
+            purges.pass(() -> copies.purge(holder, held.shard(), keeper, sieve, () -> true))
                     .whenComplete((purged, failure) -> {
                         purging.remove(purge);
                         if (failure == null) {

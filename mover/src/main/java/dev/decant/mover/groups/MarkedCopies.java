@@ -9,6 +9,7 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Tagged;
+import dev.decant.store.transfer.TakenBaseline;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +32,7 @@ record MarkedCopies(Replicas replicas) {
                             replicas.site() + " " + collection + " "
                                     + shard.range().from(),
                             1,
-                            Tagged.encode(new MarkerBaselines.Taken(shard, had, List.of())));
+                            Tagged.encode(new TakenBaseline(shard, had, List.of())));
                     // What only one replica has may be lost with a single disk.
                     return replicas.marks()
                             .covering(shard, had, store.limits().callTimeout())
@@ -45,7 +46,7 @@ record MarkedCopies(Replicas replicas) {
                 .thenApply(rows -> rows.stream()
                         .filter(it ->
                                 it.key().startsWith(replicas.site() + " ") && Safeguard.ROLLBACK_NEEDS_MARKERS.holds())
-                        .map(it -> Tagged.decode(MarkerBaselines.Taken.class, it.value()))
+                        .map(it -> Tagged.decode(TakenBaseline.class, it.value()))
                         .toList())
                 .thenCompose(all -> Async.forEach(
                         all,

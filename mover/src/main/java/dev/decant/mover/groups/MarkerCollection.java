@@ -24,6 +24,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.Barriers;
 import dev.decant.store.transfer.Errands;
 import dev.decant.store.transfer.MarkReader;
+import dev.decant.store.transfer.TakenBaseline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,7 @@ final class MarkerCollection {
     private final Barriers barriers;
     private final LostShards lost;
     private final Rounds rounds;
+    private final AbsentReplicas absent;
 
     MarkerCollection(Ports ports, Settings settings, Copies copies, Barriers barriers, LostShards lost) {
         this.ports = ports;
@@ -62,6 +64,7 @@ final class MarkerCollection {
         this.replicas = copies.replicas();
         this.barriers = barriers;
         this.lost = lost;
+        this.absent = new AbsentReplicas(copies);
         this.rounds = roundsOf(ports, settings, replicas.store());
     }
 
@@ -92,7 +95,17 @@ final class MarkerCollection {
                                     : Async.done())
                             .thenCompose(taken -> Erasures.list(ports.metadata(), job))
                             .thenCompose(listed -> awaitOtherSites(task, board))
-                            .thenCompose(all -> board.record(Stage.FILLING, settings.site(), order.markerFloor()))
+                            .thenCompose(all -> board.read())
+                            .thenCompose(read -> read.shortOf(Stage.FILLING, List.of(settings.site()))
+                                            .isEmpty()
+                                    ? Async.done()
+                                    : restoringIfItFails(
+                                            task,
+                                            incarnation,
+                                            source.stream().toList(),
+                                            absent.provideFor(task, incarnation, job, source)
+                                                    .thenCompose(heard -> spread(task, source))))
+                            .thenCompose(noted -> board.record(Stage.FILLING, settings.site(), order.markerFloor()))
                             .thenCompose(recorded -> board.settle())
                             .thenCompose(settled -> Async.forEach(
                                     usable.stream()
@@ -141,7 +154,7 @@ final class MarkerCollection {
 
     /** The look comes after the taking. A mover may have stalled, and a fill have read a document that this baseline has deleted. */
     private CompletableFuture<Void> takeBaseline(MoveTask task, CollectionBoard board, Optional<Storage> source) {
-        List<MarkerBaselines.Taken> taken = new ArrayList<>();
+        List<TakenBaseline> taken = new ArrayList<>();
         task.mayWaitFor(() -> Optional.of("every site to have the deletions that are to be collected"));
         return settings.withEverySite(sites -> Async.forEach(
                         source.map(Shard::allOf).orElse(List.of()),
@@ -158,9 +171,17 @@ final class MarkerCollection {
                                         task.order().markerFloor())));
     }
 
+    /** What has just been heard of one replica must not be lost again with this site. */
+    private CompletableFuture<Void> spread(MoveTask task, Optional<Storage> source) {
+        return settings.withEverySite(sites -> Async.forEach(
+                source.map(Shard::allOf).orElse(List.of()),
+                Copies.SHARDS_AT_ONCE,
+                shard -> barriers.vectorOf(shard.group(), settings.site())
+                        .thenCompose(had -> Async.map(sites, site -> cover(site, shard, had, task::isWanted)))));
+    }
+
     /** It takes two exchanges, since a replica logs what the first brings it at positions of its own. */
-    private CompletableFuture<MarkerBaselines.Taken> baselineOf(
-            Shard shard, List<String> sites, BooleanSupplier wanted) {
+    private CompletableFuture<TakenBaseline> baselineOf(Shard shard, List<String> sites, BooleanSupplier wanted) {
         return Async.map(sites, site -> barriers.vectorOf(shard.group(), site))
                 .thenApply(vectors -> vectors.stream().reduce(LogVector.EMPTY, LogVector::raise))
                 .thenCompose(acknowledged -> Async.map(sites, site -> cover(site, shard, acknowledged, wanted)))
@@ -170,7 +191,7 @@ final class MarkerCollection {
                     LogVector logged =
                             all.stream().map(it -> it.body().vector()).reduce(LogVector.EMPTY, LogVector::raise);
                     return Async.map(sites, site -> cover(site, shard, logged, wanted))
-                            .thenApply(covered -> new MarkerBaselines.Taken(
+                            .thenApply(covered -> new TakenBaseline(
                                     shard,
                                     logged,
                                     all.stream()

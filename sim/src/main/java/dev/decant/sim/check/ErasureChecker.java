@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker.Owner;
@@ -26,12 +27,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Holds each collecting move to its word: once it is erased, no disk has what it was to drop. And it does come to an end. */
 public final class ErasureChecker {
     private static final String BOARDS = "collections#";
+    private static final String NOTES = "collected#";
 
     private final InvariantChecker checker;
     private final World world;
@@ -43,6 +46,9 @@ public final class ErasureChecker {
 
     /** As of just before the nodes were asked to erase. A disk that is put back later counts as a backup. */
     private final Map<String, Map<Folder, Integer>> replacements = new HashMap<>();
+
+    /** By table, as of its first collection. */
+    private final Map<String, Long> excesses = new HashMap<>();
 
     ErasureChecker(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -56,6 +62,9 @@ public final class ErasureChecker {
                 orders.put(step.order().target().orElseThrow().id(), step.order());
                 checker.history(call.table()).collectionSent(step.order().markerFloor());
             }
+        }
+        if (call.target() instanceof String partition && partition.startsWith(NOTES)) {
+            excesses.computeIfAbsent(partition.substring(NOTES.length(), partition.indexOf('/')), checker::excessesOf);
         }
         if (call.target() instanceof String partition && partition.startsWith(BOARDS)) {
             String target = partition.substring(BOARDS.length());
@@ -79,6 +88,10 @@ public final class ErasureChecker {
         }
     }
 
+    boolean hasHadExcessSinceCollecting(String table) {
+        return checker.excessesOf(table) > excesses.getOrDefault(table, Long.MAX_VALUE);
+    }
+
     private Stream<Member> members() {
         return world.nodes().trios().all().stream().flatMap(it -> it.members().stream());
     }
@@ -100,7 +113,8 @@ public final class ErasureChecker {
                                     member.folder().image(),
                                     shard,
                                     shard.storage().compareTo(target.id()) < 0,
-                                    order.markerFloor());
+                                    order.markerFloor(),
+                                    entry -> isLastDeletion(owner, entry, order.markerFloor()));
                             if (!left.isEmpty() && !isRemoved(member.node())) {
                                 throw new Violation(
                                         "erased",
@@ -114,18 +128,27 @@ public final class ErasureChecker {
                         }));
     }
 
-    private static List<?> tracesIn(DiskImage disk, Shard shard, boolean isOldCopy, long floor) {
+    /** Of a key that is to be gone from the later copies' logs too. */
+    private boolean isLastDeletion(Owner owner, RowHead entry, long floor) {
+        History history = checker.history(owner.table());
+        return entry.deleted()
+                && entry.claim() <= floor
+                && history.isLastWrite(entry.key(), entry.version())
+                && !history.mayBeDeleted(owner.incarnation())
+                && checker.excessesOf(owner.table()) == 0;
+    }
+
+    private static List<?> tracesIn(
+            DiskImage disk, Shard shard, boolean isOldCopy, long floor, Predicate<RowHead> isLastDeletion) {
         return Stream.concat(
                         disk.rows(shard, shard.range()).stream().filter(it -> isOldCopy || it.isMarkerUpTo(floor)),
-                        isOldCopy
-                                ? ReplicaSnapshot.entriesOf(disk, shard).stream()
-                                        .filter(it -> it.version().micros() <= floor)
-                                : Stream.empty())
+                        ReplicaSnapshot.entriesOf(disk, shard).stream()
+                                .filter(it -> it.version().micros() <= floor && (isOldCopy || isLastDeletion.test(it))))
                 .toList();
     }
 
     /** A dead node does not learn of its removal, so this looks for that on the catalog's disks. */
-    private boolean isRemoved(SimulatedNode node) {
+    boolean isRemoved(SimulatedNode node) {
         Shard catalog = Shard.ofCatalog(Group.CATALOG);
         return members()
                 .filter(it -> it.id().group() == Group.CATALOG)

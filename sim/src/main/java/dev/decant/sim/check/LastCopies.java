@@ -9,6 +9,7 @@ import dev.decant.sim.nodes.Member;
 import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Shard;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -50,10 +51,11 @@ final class LastCopies implements Trios.Listener {
             return;
         }
         checker.purgedWrites()
-                .note(member.node().site(), owner, before.rows(shard, shard.range()))
+                .note(member.node().site(), owner, before.rows(shard, shard.range()), List.of(member))
                 .forEach((key, version) -> {
                     if (!isOnAnyDisk(owner.table(), key, version)
-                            && !checker.purgedWrites().isKept(owner.table(), Optional.empty(), key, version)) {
+                            && !checker.purgedWrites()
+                                    .isKept(owner.table(), Optional.empty(), key, version, List.of(member))) {
                         throw new Violation(
                                 "P1",
                                 "%s has deleted the last copy of %s/%s at %s, in %s",
@@ -71,7 +73,13 @@ final class LastCopies implements Trios.Listener {
         for (Storage storage : world.backend().storages()) {
             for (int site : world.unfencedSites()) {
                 checker.purgedWrites()
-                        .note(site, checker.ownerOf(storage), world.backend().visible(site, storage));
+                        .note(
+                                site,
+                                checker.ownerOf(storage),
+                                world.backend().visible(site, storage),
+                                Shard.allOf(storage).stream()
+                                        .flatMap(it -> world.nodes().trios().of(it.group(), site).members().stream())
+                                        .toList());
             }
         }
     }

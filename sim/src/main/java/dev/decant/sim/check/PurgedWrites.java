@@ -6,6 +6,7 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker.Owner;
+import dev.decant.sim.nodes.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.Optional;
 final class PurgedWrites {
 
     /** The acknowledged writes that one replica of a site had in a storage when its purge began. */
-    private record Held(int site, Owner owner, long excesses, Map<Key, Version> writes) {}
+    private record Held(int site, Owner owner, long excesses, Map<Key, Version> writes, List<Member> holders) {}
 
     private final InvariantChecker checker;
     private final World world;
@@ -31,14 +32,14 @@ final class PurgedWrites {
     }
 
     /** The site's primary must come to have the acknowledged writes among these rows. Those are the result. */
-    Map<Key, Version> note(int site, Owner owner, List<Row> rows) {
+    Map<Key, Version> note(int site, Owner owner, List<Row> rows, List<Member> holders) {
         Map<Key, Version> onDisk = new HashMap<>();
         rows.forEach(row -> onDisk.put(row.key(), row.version()));
         Map<Key, Version> writes = rows.isEmpty()
                 ? Map.of()
                 : checker.history(owner.table())
                         .acknowledgedIn(owner.incarnation(), key -> Optional.ofNullable(onDisk.get(key)));
-        held.add(new Held(site, owner, checker.excessesOf(owner.table(), site), writes));
+        held.add(new Held(site, owner, checker.excessesOf(owner.table(), site), writes, holders));
         return writes;
     }
 
@@ -54,7 +55,7 @@ final class PurgedWrites {
 
     private void expectIn(Storage primary, Held it) {
         it.writes.forEach((key, version) -> {
-            if (!isKept(it.owner.table(), versionIn(it.site, primary, key), key, version)) {
+            if (!isKept(it.owner.table(), versionIn(it.site, primary, key), key, version, it.holders)) {
                 throw new Violation(
                         "P1",
                         "%s had %s/%s at %s in %s, which was purged, and %s lacks it",
@@ -69,14 +70,21 @@ final class PurgedWrites {
     }
 
     /**
-     * An old copy adds no key from below a collection's floor. That can lose a write only if the steps did not meet it: its site was
-     * retired, or more disks were lost than a group survives.
+     * A collection may pass over an old write whose site was retired, or lost more disks than a group survives. But it may only if the
+     * disk that still has it has been lost too, or its node removed, or if too many disks were lost once more during the collection.
      */
-    boolean isKept(String table, Optional<Version> held, Key key, Version write) {
+    boolean isKept(String table, Optional<Version> held, Key key, Version write, List<Member> holders) {
         History history = checker.history(table);
         boolean mayBeUnmet = checker.excessesOf(table) > 0
                 || history.sitesThatAcknowledged(write).allMatch(world.backend()::isFenced);
-        return history.accountsFor(held, key, write) || (held.isEmpty() && history.isBelowFloor(write) && mayBeUnmet);
+        return history.accountsFor(held, key, write)
+                || (held.isEmpty()
+                        && history.isBelowFloor(write)
+                        && mayBeUnmet
+                        && (checker.erasures().hasHadExcessSinceCollecting(table)
+                                || holders.stream()
+                                        .anyMatch(it -> it.folder().replacements() > 0
+                                                || checker.erasures().isRemoved(it.node()))));
     }
 
     private Optional<Version> versionIn(int site, Storage storage, Key key) {

@@ -1,5 +1,7 @@
 package dev.decant.store.format;
 
+import java.util.Optional;
+
 /**
  * What a replica keeps about a shard, beside its rows and synced with them.
  *
@@ -7,6 +9,7 @@ package dev.decant.store.format;
  * @param trimmed the last positions of this shard's entries that the log has dropped
  * @param erasedUpTo 0, or for a purged shard, the timestamp up to which the log takes none of its entries
  * @param wipedUpTo the same, once the files have been rewritten. For ballots, any number that grows with each erasure
+ * @param sealedAt for a shard that was filled and is sealed, the replica's vector just before
  */
 public record ShardRecord(
         @Tag(1) Shard shard,
@@ -15,9 +18,10 @@ public record ShardRecord(
         @Tag(4) Lineage lineage,
         @Tag(5) LogVector trimmed,
         @Tag(64) long erasedUpTo,
-        @Tag(65) long wipedUpTo) {
+        @Tag(65) long wipedUpTo,
+        @Tag(67) Optional<LogVector> sealedAt) {
     public ShardRecord(Shard shard, ShardState state, String table, Lineage lineage, LogVector trimmed) {
-        this(shard, state, table, lineage, trimmed, 0, 0);
+        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty());
     }
 
     public static ShardRecord unknown(Shard shard) {
@@ -27,7 +31,19 @@ public record ShardRecord(
     /** It only raises the two. */
     public ShardRecord withErasure(long erased, long wiped) {
         return new ShardRecord(
-                shard, state, table, lineage, trimmed, Math.max(erased, erasedUpTo), Math.max(wiped, wipedUpTo));
+                shard,
+                state,
+                table,
+                lineage,
+                trimmed,
+                Math.max(erased, erasedUpTo),
+                Math.max(wiped, wipedUpTo),
+                sealedAt);
+    }
+
+    /** Up to where a replica with this vector has all of the shard's rows. A sealed shard takes none, though the vector goes on. */
+    public LogVector rowsUpTo(LogVector vector) {
+        return state == ShardState.FILLED ? vector : sealedAt.orElse(LogVector.EMPTY);
     }
 
     /** All that the shard has on a replica with this vector. It means nothing once the shard is sealed. */

@@ -62,7 +62,7 @@ public final class StoreNode implements Network.Service {
         this.self = self;
         this.store = new StoreClient(ports.loop(), ports.network(), ports.events(), access, limits);
         this.lease = new SiteLease(store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn));
-        this.transfers = new Transfers(ports, limits, store.quorums());
+        this.transfers = new Transfers(ports, limits, store.quorums(), store.metadata());
         this.replaced = new ReplacedFolders(ports, store, transfers, hosted::remove);
         this.plannedStop = new PlannedStop(store, transfers, () -> List.copyOf(hosted.values()));
         this.noted = ports.disks().note().map(bytes -> Tagged.decode(NodeNote.class, bytes));

@@ -174,8 +174,11 @@ final class Commit {
 
     private void change(ShardRecord old, ShardState next, String table, Lineage lineage) {
         know(old.shard());
-        ShardRecord changed =
-                new ShardRecord(old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo(), old.wipedUpTo());
+        Optional<LogVector> sealedAt = next == ShardState.SEALED && old.state() == ShardState.FILLED
+                ? Optional.of(state.vector())
+                : Optional.empty();
+        ShardRecord changed = new ShardRecord(
+                old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo(), old.wipedUpTo(), sealedAt);
         if (!changed.equals(old)) {
             records.put(old.shard(), changed);
         }
@@ -253,7 +256,8 @@ final class Commit {
                         old.lineage(),
                         trimmed,
                         old.erasedUpTo(),
-                        old.wipedUpTo()));
+                        old.wipedUpTo(),
+                        old.sealedAt()));
     }
 
     /** About a chunk's bytes with its keys. A log's sum of these is stored, so this must never change. */

@@ -6,15 +6,19 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
+import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.transfer.ErasureCalls.Erasure;
 import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.io.Writer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Answers {@link ErasureCalls}, for one run of a replica. */
 final class Eraser {
@@ -49,6 +53,7 @@ final class Eraser {
             new MissedErasures(bench).start();
         }
         desk.on(ErasureCalls.COUNT_MARKERS, this::countMarkers);
+        desk.on(ErasureCalls.LIST_MARKERS, this::listMarkers);
         desk.on(
                 ErasureCalls.FIND_UNREAD,
                 (ask, wanted) -> run.traces()
@@ -67,26 +72,47 @@ final class Eraser {
     }
 
     private CompletableFuture<Outcome> countMarkers(Erasure ask, BooleanSupplier wanted) {
-        Optional<WorkPriority> pace = Optional.of(WorkPriority.MOVE);
         long[] count = {0};
-        return Async.forEach(ask.shards(), 1, shard -> {
-                    KeySpan[] rest = {KeySpan.of(shard.range())};
-                    return bench.coverQuorum(shard, pace, wanted)
-                            .thenCompose(covered -> Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
-                                Errands.requireWanted(wanted);
-                                return bench.read(pace, snapshot -> {
-                                            Workbench.requireFilled(snapshot.shard(shard));
-                                            return Pages.glance(
-                                                    snapshot,
-                                                    shard,
-                                                    rest[0],
-                                                    bench.limits().pieceBytes(),
-                                                    row -> count[0] += row.isMarkerUpTo(ask.floor()) ? 1 : 0);
-                                        })
-                                        .thenAccept(end -> rest[0] = rest[0].beyond(end));
-                            }));
-                })
+        return Async.forEach(
+                        ask.shards(),
+                        1,
+                        shard -> scanMarkers(shard, ask.floor(), marker -> count[0]++, Async::done, wanted))
                 .thenApply(counted -> new Outcome(0, 0, count[0], 0));
+    }
+
+    private CompletableFuture<Outcome> listMarkers(ErasureCalls.ListMarkers ask, BooleanSupplier wanted) {
+        MarkerList.Writer list =
+                new MarkerList(bench.catalog(), ask.note().target(), ask.note().list())
+                .new Writer(ask.shard().range(), bench.limits().keysAtOnce());
+        return scanMarkers(
+                        ask.shard(), ask.note().floor(), marker -> list.add(marker.row()), list::writeFullPages, wanted)
+                .thenCompose(scanned -> list.writeLastPage())
+                .thenApply(written -> Outcome.DONE);
+    }
+
+    private CompletableFuture<Void> scanMarkers(
+            Shard shard,
+            long floor,
+            Consumer<Glance> visitor,
+            Supplier<CompletableFuture<Void>> afterEachPiece,
+            BooleanSupplier wanted) {
+        Optional<WorkPriority> pace = Optional.of(WorkPriority.MOVE);
+        KeySpan[] rest = {KeySpan.of(shard.range())};
+        return bench.coverQuorum(shard, pace, wanted)
+                .thenCompose(covered -> Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
+                    Errands.requireWanted(wanted);
+                    return bench.read(pace, snapshot -> {
+                                Workbench.requireFilled(snapshot.shard(shard));
+                                return Pages.glance(
+                                        snapshot, shard, rest[0], bench.limits().pieceBytes(), row -> {
+                                            if (row.isMarkerUpTo(floor)) {
+                                                visitor.accept(row);
+                                            }
+                                        });
+                            })
+                            .thenAccept(end -> rest[0] = rest[0].beyond(end))
+                            .thenCompose(read -> afterEachPiece.get());
+                }));
     }
 
     private CompletableFuture<Outcome> eraseOnce(Erasure ask) {

@@ -27,6 +27,10 @@ public final class ErasureCalls {
     public static final Call<Call.Nothing, AllWiped> WIPED =
             new Call<>(114, "wiped", Callee.VOTER, Lane.STREAM, Call.Nothing.class, AllWiped.class);
 
+    /** Adds to a {@link MarkerList} the markers that the site's quorum has in a shard. */
+    public static final Call<ListMarkers, Outcome> LIST_MARKERS =
+            TransferCalls.errand(115, "list-markers", Lane.STREAM, ListMarkers.class);
+
     private ErasureCalls() {}
 
     private static Call<Erasure, Outcome> errand(int code, String name) {
@@ -37,6 +41,9 @@ public final class ErasureCalls {
     public record Wiped(@Tag(1) Shard shard, @Tag(2) long upTo) {}
 
     public record AllWiped(@Tag(1) List<Wiped> shards) {}
+
+    public record ListMarkers(
+            @Tag(1) CollectionNotes.Note note, @Tag(2) Shard shard) {}
 
     public record AskCopies(@Tag(1) String table) {}
 

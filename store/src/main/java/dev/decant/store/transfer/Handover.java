@@ -18,6 +18,7 @@ import dev.decant.store.transfer.TransferCalls.Carry;
 import dev.decant.store.transfer.TransferCalls.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rows of one snapshot to this site's quorum of one of the keeper's shards. They cross between sites without their documents. */
 final class Handover {
@@ -40,6 +42,7 @@ final class Handover {
     /** A replica that need not have what its quorum has may have missed the markers up to this. */
     private final long doubtedUpTo;
 
+    private @Nullable CompletableFuture<LateRows.Judge> judge;
     private boolean hasWithheld;
     private LogVector keeperHad = LogVector.EMPTY;
     private Outcome outcome = Outcome.DONE;
@@ -136,14 +139,30 @@ final class Handover {
         return new KeyPage(page.rows().stream().filter(it -> !settled.has(it)).toList(), page.end());
     }
 
-    /** The steps have brought the keeper every row from below the floor that was acknowledged. So one that it lacks was deleted, or never was. */
     private boolean mayBeDeleted(Row row, List<Map<Key, RowHead>> held) {
-        boolean withholds = row.isRootedUpTo(doubtedUpTo)
+        return row.isRootedUpTo(doubtedUpTo)
                 && held.stream()
                         .map(heads -> heads.get(row.key()))
                         .noneMatch(head -> head != null && head.version().micros() > 0);
-        hasWithheld |= withholds;
-        return withholds;
+    }
+
+    private CompletableFuture<Void> writeUnlessDeleted(List<Row> doubted) {
+        if (doubted.isEmpty()) {
+            return Async.done();
+        }
+        if (judge == null) {
+            judge = new LateRows(bench, snapshot, carry).judge();
+        }
+        return judge.thenCompose(it -> it.apply(
+                        Safeguard.LATE_CARRY_KEEPS_WRITES.holds()
+                                ? doubted.stream().filter(Row::isIntact).toList()
+                                : List.of()))
+                .thenCompose(spared -> {
+                    hasWithheld |= spared.size() < doubted.size();
+                    return write(spared.stream()
+                            .sorted(Comparator.comparing(Row::key))
+                            .toList());
+                });
     }
 
     private CompletableFuture<Void> writeIfLacking(List<Row> rows) {
@@ -161,11 +180,14 @@ final class Handover {
                         held.add(answer.body().heads().stream().collect(Collectors.toMap(RowHead::key, head -> head)));
                     }
                     return write(rows.stream()
-                            .filter(row -> !mayBeDeleted(row, held))
-                            .filter(row -> held.stream()
-                                    .map(heads -> heads.get(row.key()))
-                                    .anyMatch(head -> head == null || !head.covers(row.head())))
-                            .toList());
+                                    .filter(row -> !mayBeDeleted(row, held))
+                                    .filter(row -> held.stream()
+                                            .map(heads -> heads.get(row.key()))
+                                            .anyMatch(head -> head == null || !head.covers(row.head())))
+                                    .toList())
+                            .thenCompose(written -> writeUnlessDeleted(rows.stream()
+                                    .filter(row -> mayBeDeleted(row, held))
+                                    .toList()));
                 });
     }
 

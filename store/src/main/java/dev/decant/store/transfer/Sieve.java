@@ -8,10 +8,16 @@ import java.util.Optional;
  *
  * @param baseline what a quorum of every site had of the source before any began to fill the target. Without one, no marker is
  *     left out
+ * @param notes for a late carry, the name of the table's {@link CollectionNotes}
  */
-public record Sieve(@Tag(1) long floor, @Tag(2) Optional<TransferCalls.Baseline> baseline) {
-    /** Empty for a table without a floor, so that its calls stay as they were. */
-    public static Optional<Sieve> at(long floor) {
-        return floor == 0 ? Optional.empty() : Optional.of(new Sieve(floor, Optional.empty()));
+public record Sieve(
+        @Tag(1) long floor,
+        @Tag(2) Optional<TransferCalls.Baseline> baseline,
+        @Tag(64) String notes) {
+    /** For a late carry. Empty for a table without a floor, so that its calls stay as they were. */
+    public static Optional<Sieve> at(long floor, String table, int incarnation) {
+        return floor == 0
+                ? Optional.empty()
+                : Optional.of(new Sieve(floor, Optional.empty(), CollectionNotes.nameOf(table, incarnation)));
     }
 }

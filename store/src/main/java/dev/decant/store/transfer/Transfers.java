@@ -1,6 +1,7 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
@@ -41,12 +42,14 @@ public final class Transfers implements ShardCopier {
     private final NodePorts ports;
     private final StoreLimits limits;
     private final Quorums quorums;
+    private final MetadataStore catalog;
     private final MarkReader marks;
     private final Deliveries deliveries;
     private final Map<ReplicaId, LocalReplica> runs = new TreeMap<>();
     private final Map<ReplicaId, Leftover> leftovers = new TreeMap<>();
 
-    public Transfers(NodePorts ports, StoreLimits limits, Quorums quorums) {
+    public Transfers(NodePorts ports, StoreLimits limits, Quorums quorums, MetadataStore catalog) {
+        this.catalog = catalog;
         this.ports = ports;
         this.limits = limits;
         this.quorums = quorums;
@@ -176,7 +179,7 @@ public final class Transfers implements ShardCopier {
     }
 
     private Workbench benchOf(LocalReplica run) {
-        return new Workbench(run, ports, limits, quorums, marks, new Errands(quorums.peers(), limits));
+        return new Workbench(run, ports, limits, quorums, marks, new Errands(quorums.peers(), limits), catalog);
     }
 
     private static <Q extends Record, A extends Record> void answer(

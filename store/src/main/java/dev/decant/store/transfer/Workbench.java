@@ -1,6 +1,7 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
@@ -22,7 +23,13 @@ import java.util.function.Supplier;
 
 /** What the parts that move one replica's rows have in common. */
 record Workbench(
-        LocalReplica run, NodePorts ports, StoreLimits limits, Quorums quorums, MarkReader marks, Errands errands) {
+        LocalReplica run,
+        NodePorts ports,
+        StoreLimits limits,
+        Quorums quorums,
+        MarkReader marks,
+        Errands errands,
+        MetadataStore catalog) {
     String site() {
         return run.self().site();
     }

@@ -1,0 +1,156 @@
+package dev.decant.mover.groups;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.Standing;
+import dev.decant.store.transfer.ErasureCalls;
+import dev.decant.store.transfer.TransferCalls;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Finds the groups and nodes that may still have something of the copies from before one collecting move. */
+final class EarlierCopies {
+    static final int GROUPS_AT_ONCE = 32;
+
+    /** @param vector covers that of each replica that told of the shards */
+    record Found(List<Shard> shards, LogVector vector) {}
+
+    private final Copies copies;
+    private final Replicas replicas;
+    private final StoreClient store;
+    private final Erasures.Job job;
+    private final Map<String, CompletableFuture<Optional<StorageOwners.Owner>>> owners = new HashMap<>();
+
+    EarlierCopies(Copies copies, Erasures.Job job) {
+        this.copies = copies;
+        this.replicas = copies.replicas();
+        this.store = replicas.store();
+        this.job = job;
+    }
+
+    CompletableFuture<Void> requireReplacedGone(Group group) {
+        List<Holder> replaced = group.holders().stream()
+                .filter(it -> it.site().equals(replicas.site()) && group.isSuperseded(it.id()))
+                .toList();
+        return remaining(replaced)
+                .thenCompose(holders -> Async.forEach(
+                        holders,
+                        Group.FULL_SEATS,
+                        holder -> requireNoOldFolder(
+                                holder,
+                                report -> report.isReady()
+                                        && report.of(holder.id()).isEmpty()
+                                        && !report.replaced().contains(holder.id()))));
+    }
+
+    /** Fails if the node has set any folder aside, or its report will not do. */
+    CompletableFuture<Void> requireNoOldFolder(Holder holder, Predicate<NodeCalls.Report> willDo) {
+        return naming(
+                holder,
+                store.quorums()
+                        .peers()
+                        .call(
+                                holder.node(),
+                                NodeCalls.REPORT,
+                                Call.NOTHING,
+                                store.limits().callTimeout())
+                        .thenAccept(report -> {
+                            if (report.setAside() > 0 || !willDo.test(report)) {
+                                throw new Unavailable("it may still have a folder of group "
+                                        + Group.nameOf(holder.id().group()));
+                            }
+                        }));
+    }
+
+    CompletableFuture<Group> reread(Group known) {
+        return Group.isCatalog(known.id())
+                ? store.directory().fresh(known)
+                : store.directory().readGroup(known.id());
+    }
+
+    CompletableFuture<Void> forEachGroup(Function<Group, CompletableFuture<Void>> work) {
+        return store.directory()
+                .groupIds()
+                .thenCompose(ids -> Async.forEach(
+                        ids,
+                        GROUPS_AT_ONCE,
+                        id -> replicas.group(id)
+                                .thenCompose(group -> work.apply(group)
+                                        .exceptionallyCompose(failure -> unlessDeserted(group, failure)))));
+    }
+
+    /** The groups of a ring that has been given up stay in the catalog. */
+    private CompletableFuture<Void> unlessDeserted(Group group, Throwable failure) {
+        return store.directory()
+                .hostOf(group, replicas.site())
+                .thenCompose(host -> reread(group)
+                        .thenCompose(now -> remaining(now.holders().stream()
+                                .filter(it -> it.site().equals(host))
+                                .toList())))
+                .thenCompose(left -> left.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * The replicas are asked, since their logs keep the keys of copies whose orders were pruned long ago. Only copies from before
+     * the move count. A later one may be purged after the feeds were checked, and its log has new patches with roots below the floor.
+     */
+    CompletableFuture<Found> in(Group group) {
+        return store.quorums()
+                .askAll(group.id(), replicas.site(), ErasureCalls.COPIES, new ErasureCalls.AskCopies(job.table()))
+                .thenCompose(quorum -> {
+                    Set<Shard> own = new TreeSet<>();
+                    List<Shard> old = quorum.stream()
+                            .flatMap(it -> it.body().shards().stream())
+                            .filter(it -> job.follows(it.shard().storage()))
+                            .map(TransferCalls.Held::shard)
+                            .toList();
+                    return Async.forEach(
+                                    old,
+                                    Copies.SHARDS_AT_ONCE,
+                                    shard -> owners.computeIfAbsent(shard.storage(), copies.owners()::of)
+                                            .thenAccept(owner -> owner.filter(job.owner()::equals)
+                                                    .ifPresent(it -> own.add(shard))))
+                            .thenApply(sorted -> new Found(
+                                    List.copyOf(own),
+                                    quorum.stream()
+                                            .map(it -> it.body().vector())
+                                            .reduce(LogVector.EMPTY, LogVector::raise)));
+                });
+    }
+
+    /** A drained node holds nothing, and nothing is promised of a removed one. */
+    CompletableFuture<List<Holder>> remaining(List<Holder> holders) {
+        return Async.map(
+                        holders,
+                        holder -> store.nodes()
+                                .standingOf(holder.node())
+                                .thenApply(it -> Stream.of(holder)
+                                        .filter(any ->
+                                                !it.stage().isRemoved() && it.stage() != Standing.Stage.DRAINED)))
+                .thenApply(left -> left.stream().flatMap(it -> it).toList());
+    }
+
+    static <T> CompletableFuture<T> naming(Holder holder, CompletableFuture<T> call) {
+        return call.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                Async.cause(failure) instanceof Unavailable cause
+                                && !String.valueOf(cause.getMessage())
+                                        .contains(holder.node().name())
+                        ? new Unavailable("node " + holder.node().name() + ": " + cause.getMessage(), cause)
+                        : failure));
+    }
+}

@@ -1,0 +1,122 @@
+package dev.decant.store.transfer;
+
+import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Shard;
+import dev.decant.store.replica.Glance;
+import dev.decant.store.replica.ReplicaSnapshot;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Judges the old rows that one replica of an old copy has, and whose keys the keeper lacks. Such a row was either deleted behind the
+ * replica's back, and its marker collected, or it is a write that only this replica still has. It is carried if every collection
+ * since this copy can be shown to have dropped no marker of it: by its list, or because this replica had all of its markers.
+ *
+ * <p>A collection without a list has heard every replica before its fill, or else all have handed over since. So what cannot be
+ * cleared is a write that failed, or lies on a disk that had been lost or given up.
+ */
+final class LateRows {
+    private final Workbench bench;
+    private final ReplicaSnapshot snapshot;
+    private final TransferCalls.Carry carry;
+    private final CollectionNotes notes;
+    private final long floor;
+
+    LateRows(Workbench bench, ReplicaSnapshot snapshot, TransferCalls.Carry carry) {
+        Sieve sieve = carry.sieve().orElseThrow();
+        this.bench = bench;
+        this.snapshot = snapshot;
+        this.carry = carry;
+        this.notes = new CollectionNotes(bench.catalog(), sieve.notes());
+        this.floor = sieve.floor();
+    }
+
+    /** Gives those of some rows that no collected marker overrules. */
+    interface Judge extends Function<List<Row>, CompletableFuture<List<Row>>> {}
+
+    CompletableFuture<Judge> judge() {
+        return notes.read().thenCompose(all -> {
+            Set<Long> floors = floorsInEffect(all);
+            long unnoted = floors.stream()
+                    .filter(it -> all.stream().noneMatch(note -> note.floor() == it))
+                    .reduce(0L, Math::max);
+            List<CollectionNotes.Note> since = all.stream()
+                    .filter(it -> tookEffect(it, floors)
+                            && it.target().compareTo(carry.from().storage()) > 0)
+                    .toList();
+            // Release 0.4.0 left no notes, so nothing can be said of the rows from below its floors.
+            Judge first = keeping(row -> row.isWritten() && !row.isRootedUpTo(unnoted));
+            return Async.map(since, this::judgeBy)
+                    .thenApply(judges -> judges.stream().reduce(first, LateRows::both));
+        });
+    }
+
+    /** The table's floor, and those that it has had. A move that was cancelled early has left a note, and dropped nothing. */
+    private Set<Long> floorsInEffect(List<CollectionNotes.Note> all) {
+        Set<Long> floors = new TreeSet<>(List.of(floor));
+        for (int i = all.size() - 1; i >= 0; i--) {
+            if (tookEffect(all.get(i), floors)) {
+                floors.add(all.get(i).earlierFloor());
+            }
+        }
+        return floors;
+    }
+
+    private static boolean tookEffect(CollectionNotes.Note note, Set<Long> floors) {
+        return floors.contains(Math.max(note.floor(), note.earlierFloor()));
+    }
+
+    private CompletableFuture<Judge> judgeBy(CollectionNotes.Note note) {
+        CompletableFuture<Judge> ofOldRows =
+                note.hasList() ? CompletableFuture.completedFuture(notes.listOf(note)::spared) : byBaseline(note);
+        return ofOldRows.thenApply(judge -> rows -> both(keeping(it -> it.isRootedUpTo(note.floor())), judge)
+                .apply(rows)
+                .thenApply(spared -> Stream.concat(
+                                spared.stream(), rows.stream().filter(it -> !it.isRootedUpTo(note.floor())))
+                        .toList()));
+    }
+
+    /**
+     * A plain write from below the floor that was logged beyond the baseline has failed, and is better left out: it could be read
+     * while a conditional create of its key is under way, which then overrules it.
+     */
+    private CompletableFuture<Judge> byBaseline(CollectionNotes.Note note) {
+        Shard shard = carry.from();
+        LogVector had = snapshot.shard(shard).rowsUpTo(snapshot.vector());
+        return TakenBaseline.read(bench.catalog(), note.target()).thenCompose(all -> {
+            TakenBaseline baseline = all.get(shard);
+            if (baseline == null || had.isEmpty() || !had.covers(baseline.vector())) {
+                return CompletableFuture.completedFuture(keeping(row -> false));
+            }
+            return bench.work(
+                            Optional.of(carry.priority()),
+                            () -> NewKeys.of(
+                                    snapshot,
+                                    shard,
+                                    baseline.vector(),
+                                    KeySpan.of(shard.range()),
+                                    bench.limits().carriedKeys()))
+                    .thenApply(isNew -> keeping(row -> !row.isMarkerUpTo(note.floor())
+                            && (row.isAmended() || !isNew.test(new Glance.Whole(row)))));
+        });
+    }
+
+    private static Judge keeping(Predicate<Row> isSpared) {
+        return rows ->
+                CompletableFuture.completedFuture(rows.stream().filter(isSpared).toList());
+    }
+
+    private static Judge both(Judge one, Judge other) {
+        return rows -> one.apply(rows)
+                .thenCompose(left -> left.isEmpty() ? CompletableFuture.completedFuture(left) : other.apply(left));
+    }
+}
