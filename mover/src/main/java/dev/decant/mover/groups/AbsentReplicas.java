@@ -50,8 +50,7 @@ final class AbsentReplicas {
     CompletableFuture<Void> provideFor(
             MoveTask task, TableIncarnation incarnation, Erasures.Job job, Optional<Storage> source) {
         CollectionNotes notes = job.notesIn(store.metadata());
-        CollectionNotes.Note note = new CollectionNotes.Note(
-                job.target(), source.map(Storage::id).orElse(""), job.floor(), incarnation.markerFloor(), 0);
+        CollectionNotes.Note note = new CollectionNotes.Note(job.target(), job.floor(), incarnation.markerFloor(), 0);
         task.mayWaitFor(() -> Optional.of("the table's replicas to be heard, or its markers to be listed"));
         return source.map(it -> hearAll(task, incarnation, job, it)
                         .thenApply(heard -> note)

@@ -21,18 +21,17 @@ public record CollectionNotes(MetadataStore metadata, String name) {
 
     /**
      * @param target the id of the storage that the move made
-     * @param source the id of the one whose markers it left out, or empty
      * @param earlierFloor the table's before this move
      * @param list the id of its {@link MarkerList}, or 0
      */
     public record Note(
             @Tag(1) String target,
-            @Tag(2) String source,
+
             @Tag(3) long floor,
             @Tag(4) long earlierFloor,
             @Tag(5) long list) {
         public Note withList(long id) {
-            return new Note(target, source, floor, earlierFloor, id);
+            return new Note(target, floor, earlierFloor, id);
         }
 
         public boolean hasList() {
