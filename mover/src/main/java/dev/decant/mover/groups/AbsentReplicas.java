@@ -7,13 +7,9 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
-import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreClient;
-import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
-import dev.decant.store.format.ShardRecord;
-import dev.decant.store.format.ShardState;
 import dev.decant.store.transfer.CollectionNotes;
 import dev.decant.store.transfer.ErasureCalls;
 import dev.decant.store.transfer.TransferCalls;
@@ -22,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * After lost disks or a retirement, an old write may survive only on a replica that is away. Once the markers are gone, nothing on
@@ -70,38 +65,22 @@ final class AbsentReplicas {
                 : earlier.in(known)
                         .thenCompose(found -> found.shards().isEmpty()
                                 ? Async.done()
-                                : hearGroup(
-                                        earlier,
+                                : earlier.askEveryReplica(
                                         known,
-                                        holder -> hear(task, incarnation, holder, found.shards(), source))));
-    }
-
-    private CompletableFuture<Void> hearGroup(
-            EarlierCopies earlier, Group known, Function<Holder, CompletableFuture<Void>> hear) {
-        return earlier.reread(known)
-                .thenCompose(group -> earlier.remaining(group.candidatesIn(replicas.site()))
-                        .thenCompose(holders -> Async.map(
-                                holders,
-                                holder -> earlier.requireNoOldFolder(holder, report -> report.votesIn(holder.id()))
-                                        .thenCompose(votes -> EarlierCopies.naming(holder, hear.apply(holder)))))
-                        .thenCompose(heard -> earlier.requireReplacedGone(group)));
+                                        holder -> hear(earlier, task, incarnation, holder, found.shards(), source))));
     }
 
     /** Gives the source's quorum all that the replica has of these shards. */
     private CompletableFuture<Void> hear(
-            MoveTask task, TableIncarnation incarnation, Holder holder, List<Shard> shards, Storage source) {
-        return store.quorums()
-                .peers()
-                .call(
-                        holder,
-                        TransferCalls.RECORDS,
-                        new ReplicaCalls.AskMarks(shards),
-                        store.limits().callTimeout())
-                .thenCompose(records -> Async.forEach(
-                        records.body().shards().stream()
-                                .filter(it -> it.state() != ShardState.PURGED)
-                                .map(ShardRecord::shard)
-                                .toList(),
+            EarlierCopies earlier,
+            MoveTask task,
+            TableIncarnation incarnation,
+            Holder holder,
+            List<Shard> shards,
+            Storage source) {
+        return earlier.unpurged(holder, shards)
+                .thenCompose(held -> Async.forEach(
+                        held,
                         Copies.SHARDS_AT_ONCE,
                         shard -> shard.storage().equals(source.id())
                                 ? replicas.errands()

@@ -4,11 +4,14 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Standing;
 import dev.decant.store.transfer.ErasureCalls;
 import dev.decant.store.transfer.TransferCalls;
@@ -110,13 +113,66 @@ final class EarlierCopies {
      * the move count. A later one may be purged after the feeds were checked, and its log has new patches with roots below the floor.
      */
     CompletableFuture<Found> in(Group group) {
+        return find(group, it -> job.follows(it.shard().storage()));
+    }
+
+    /**
+     * A count of markers cannot see the later copies that the table has left, so every replica must have purged those too.
+     *
+     * @param hasEnded whether the table has left all of its copies
+     */
+    CompletableFuture<Void> requireLaterOnesPurged(Group known, boolean hasEnded) {
+        return find(
+                        known,
+                        it -> !job.follows(it.shard().storage())
+                                && (hasEnded || it.state().isSealed()))
+                .thenCompose(left -> left.shards().isEmpty()
+                        ? Async.done()
+                        : askEveryReplica(
+                                known,
+                                holder -> unpurged(holder, left.shards()).thenAccept(shards -> {
+                                    if (!shards.isEmpty()) {
+                                        throw new Unavailable("it has yet to purge storage "
+                                                + shards.get(0).storage());
+                                    }
+                                })));
+    }
+
+    /** Of this site. It fails if any other folder of the group may be left. */
+    CompletableFuture<Void> askEveryReplica(Group known, Function<Holder, CompletableFuture<Void>> ask) {
+        return reread(known)
+                .thenCompose(group -> remaining(group.candidatesIn(replicas.site()))
+                        .thenCompose(holders -> Async.map(
+                                holders,
+                                holder -> requireNoOldFolder(
+                                                holder,
+                                                report -> report.of(holder.id()).isPresent())
+                                        .thenCompose(alone -> naming(holder, ask.apply(holder)))))
+                        .thenCompose(asked -> requireReplacedGone(group)));
+    }
+
+    CompletableFuture<List<Shard>> unpurged(Holder holder, List<Shard> shards) {
+        return store.quorums()
+                .peers()
+                .call(
+                        holder,
+                        TransferCalls.RECORDS,
+                        new ReplicaCalls.AskMarks(shards),
+                        store.limits().callTimeout())
+                .thenApply(records -> records.body().shards().stream()
+                        .filter(it -> it.state() != ShardState.PURGED)
+                        .map(ShardRecord::shard)
+                        .toList());
+    }
+
+    private CompletableFuture<Found> find(Group group, Predicate<TransferCalls.Held> isWanted) {
         return store.quorums()
                 .askAll(group.id(), replicas.site(), ErasureCalls.COPIES, new ErasureCalls.AskCopies(job.table()))
                 .thenCompose(quorum -> {
                     Set<Shard> own = new TreeSet<>();
                     List<Shard> old = quorum.stream()
                             .flatMap(it -> it.body().shards().stream())
-                            .filter(it -> job.follows(it.shard().storage()))
+                            .filter(isWanted)
                             .map(TransferCalls.Held::shard)
                             .toList();
                     return Async.forEach(

@@ -309,7 +309,8 @@ public final class Erasures {
     private CompletableFuture<Stage> wipe(Job job, SiteErasure work, List<Storage> remaining) {
         return (withRoundsFinished.contains(job) ? Async.done() : rounds.finishAll(job.tableRef()))
                 .thenRun(() -> withRoundsFinished.add(job))
-                .thenCompose(finished -> work.wipe())
+                .thenCompose(finished -> copies.owners().hasEnded(job.owner()))
+                .thenCompose(hasEnded -> work.wipe(hasEnded))
                 .thenCompose(wiped -> job.notesIn(ports.metadata()).read())
                 .thenCompose(notes -> {
                     if (notes.stream().noneMatch(CollectionNotes.Note::hasList)) {

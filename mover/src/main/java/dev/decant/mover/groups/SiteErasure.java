@@ -101,13 +101,15 @@ final class SiteErasure {
                 });
     }
 
-    CompletableFuture<Void> wipe() {
+    /** @param hasEnded whether the table has no copy left */
+    CompletableFuture<Void> wipe(boolean hasEnded) {
         return CompletableFuture.allOf(
                 earlier.forEachGroup(group -> !group.isIn(replicas.site())
                         ? Async.done()
                         : purgedIn(group)
                                 .thenCompose(purged ->
-                                        purged.shards().isEmpty() ? Async.done() : wipe(group, purged, MOST_PASSES))),
+                                        purged.shards().isEmpty() ? Async.done() : wipe(group, purged, MOST_PASSES))
+                                .thenCompose(wiped -> earlier.requireLaterOnesPurged(group, hasEnded))),
                 store.charters()
                         .get()
                         .thenCompose(charter -> Async.forEach(
