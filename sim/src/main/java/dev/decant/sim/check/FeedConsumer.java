@@ -16,8 +16,6 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
-import dev.decant.sim.nodes.Guests;
-import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -53,6 +51,10 @@ public final class FeedConsumer {
     /** Of the present feed alone. It owes all that has become of these keys since, also by patches and expiries. */
     private final Map<Place, Row> lastChanges = new HashMap<>();
 
+    /** By a feed's id, when it was last known to be behind in nothing. */
+    private final Map<Long, Long> lastCurrent = new HashMap<>();
+
+    private final FeedExpiry expiry;
     private long id;
 
     public FeedConsumer(InvariantChecker checker, int site, String prefix, List<String> tables) {
@@ -61,6 +63,7 @@ public final class FeedConsumer {
         this.site = site;
         this.prefix = prefix;
         this.tables = tables.stream().filter(it -> it.startsWith(prefix)).toList();
+        this.expiry = new FeedExpiry(checker, site, this.tables);
     }
 
     public boolean hasFeed() {
@@ -89,18 +92,26 @@ public final class FeedConsumer {
         // A call that waits at a paused server may be answered by a later feed of the name, which began later.
         long sinceOf = id;
         FeedQuery query = new FeedQuery(prefix, segment, segments, limit, wait);
-        return server.ask(role ->
-                        role.feeds().find(NAME).thenCompose(feed -> role.feeds().read(feed, query, () -> true)))
+        long beganAt = world.timeline().now();
+        Map<Long, Long> currentAt = new HashMap<>(lastCurrent);
+        long[] asked = {0};
+        return server.ask(role -> role.feeds().find(NAME).thenCompose(feed -> {
+                    asked[0] = feed.id();
+                    return role.feeds().read(feed, query, () -> true);
+                }))
                 .whenComplete((page, failure) -> world.check(() -> {
                     world.trace().note(server, () -> "    feed -> " + (failure == null ? page : failure.getMessage()));
                     if (failure instanceof RequestRefused refusal) {
-                        refused(refusal);
+                        refused(refusal, currentAt.getOrDefault(asked[0], 0L));
                     } else if (failure == null) {
                         page.changes().forEach(change -> take(change, began));
                         if (page.ack().feed() == id) {
                             page.changes()
                                     .forEach(it -> lastChanges.merge(
                                             new Place(it.table(), it.row().key()), it.row(), Row::merge));
+                        }
+                        if (page.isCaughtUp() && segments == 1) {
+                            lastCurrent.merge(page.ack().feed(), beganAt, Math::max);
                         }
                         if (page.isCaughtUp() && segments == 1 && page.ack().feed() == sinceOf) {
                             since.forEach((table, start) ->
@@ -161,33 +172,11 @@ public final class FeedConsumer {
     }
 
     /** A feed is lost with all disks of its site's catalog, which this does not tell from any other loss. */
-    private void refused(RequestRefused refusal) {
-        StoreLimits limits = world.nodes().shape().limits();
-        boolean areLogsLong = limits.logBytes() > StoreLimits.STANDARD.pageBytes()
-                && limits.logLasts().equals(StoreLimits.STANDARD.logLasts());
-        if (refusal.kind() == RequestRefused.Kind.GONE && areLogsLong && !mayHaveMissedAMovedRow()) {
-            throw new Violation("feed", "a feed has expired, though logs last for days");
+    private void refused(RequestRefused refusal, long currentAt) {
+        if (refusal.kind() == RequestRefused.Kind.GONE) {
+            expiry.requireCause(currentAt);
         }
         createdAt.clear();
-    }
-
-    /** A fill logs no old row. So if one of the feed's tables has left sites that are retired now, a change may exist that no log has. */
-    private boolean mayHaveMissedAMovedRow() {
-        Guests guests = world.nodes().guests();
-        List<InvariantChecker.Owner> copies = checker.owners().stream()
-                .filter(it -> tables.contains(it.table()))
-                .toList();
-        return guests.hasLostAGroup(site)
-                && copies.stream()
-                        .filter(it -> guests.isGone(it.storage(), site))
-                        .anyMatch(gone -> copies.stream()
-                                .anyMatch(later -> later.table().equals(gone.table())
-                                        && later.incarnation() == gone.incarnation()
-                                        && later.storage()
-                                                        .id()
-                                                        .compareTo(
-                                                                gone.storage().id())
-                                                > 0));
     }
 
     private void take(FeedPage.Changed change, Map<String, History.Start> began) {

@@ -1,0 +1,97 @@
+package dev.decant.sim.check;
+
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.sim.World;
+import dev.decant.sim.nodes.Guests;
+import dev.decant.sim.nodes.Member;
+import dev.decant.store.format.Group;
+import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A feed may expire only if it is as far behind as logs last, if a log has been cut at its cap, or if a log has gone with its sites. */
+final class FeedExpiry {
+    private static final String DEPARTURES = "departures/";
+
+    private final InvariantChecker checker;
+    private final World world;
+    private final int site;
+    private final List<String> tables;
+
+    /** When one of the feed's tables last left other sites' groups. */
+    private long departedAt = -1;
+
+    FeedExpiry(InvariantChecker checker, int site, List<String> tables) {
+        this.checker = checker;
+        this.world = checker.deployment().world();
+        this.site = site;
+        this.tables = tables;
+        world.backend().onWrite(call -> {
+            if (call.target() instanceof String partition
+                    && partition.startsWith(DEPARTURES)
+                    && call.caller().site() == site
+                    && tables.contains(
+                            ((MetadataRow) call.payload().get(0)).key().split(" ", -1)[0])) {
+                departedAt = world.timeline().now();
+            }
+        });
+    }
+
+    /** @param currentAt when the feed had last caught up, or 0 */
+    void requireCause(long currentAt) {
+        // Lost disks take positions back, and a new disk or host has logs that the feed has never read.
+        long since = isAnyDiskLost() ? 0 : currentAt;
+        if (!mayHaveOutlastedALog(world.unfencedSites().size() < world.sites().size() ? 0 : since)
+                && !mayBeCutAtTheCap()
+                && !hasMissedAMove(since)) {
+            throw new Violation(
+                    "feed",
+                    "the feed of %s has expired, though it had caught up %s ago",
+                    world.sites().get(site),
+                    Duration.ofNanos(world.timeline().now() - currentAt));
+        }
+    }
+
+    /** A log goes by its node's wall clock, so one that is wrong shortens a short life to nothing. */
+    private boolean mayHaveOutlastedALog(long since) {
+        Duration life = world.nodes().shape().limits().logLasts();
+        return hasDroppedEntries()
+                && (world.timeline().now() - since >= life.toNanos()
+                        || (!life.equals(StoreLimits.STANDARD.logLasts())
+                                && world.nodes().nodes().stream()
+                                        .anyMatch(it -> it.hasClockErredSince(0)
+                                                || it.machine().clocks().hasErred())));
+    }
+
+    private boolean mayBeCutAtTheCap() {
+        return world.nodes().shape().limits().logBytes() <= StoreLimits.STANDARD.pageBytes() && hasDroppedEntries();
+    }
+
+    /** Of any table, as a replica cannot know whose a shard is until that is filled. */
+    private boolean hasDroppedEntries() {
+        return isAnyDiskLost()
+                || members()
+                        .filter(it -> !Group.isCatalog(it.id().group()))
+                        .flatMap(it -> it.folder().image().shards().stream())
+                        .anyMatch(it -> !it.trimmed().isEmpty());
+    }
+
+    /** A fill logs no old row. So if one of the feed's tables has left sites that are retired now, a change may exist that no log has. */
+    private boolean hasMissedAMove(long since) {
+        Guests guests = world.nodes().guests();
+        return departedAt >= since
+                && guests.hasLostAGroup(site)
+                && checker.owners().stream()
+                        .anyMatch(it -> tables.contains(it.table()) && guests.isGone(it.storage(), site));
+    }
+
+    private boolean isAnyDiskLost() {
+        return members()
+                .anyMatch(it -> it.folder().replacements() > 0 || it.id().rank() > 0);
+    }
+
+    private Stream<Member> members() {
+        return world.nodes().trios().all().stream().flatMap(it -> it.members().stream());
+    }
+}
