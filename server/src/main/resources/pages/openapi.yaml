@@ -272,22 +272,24 @@ paths:
         - {name: segment, in: query, description: "Which share, from 0.", schema: {type: integer, minimum: 0, default: 0}}
         - {name: wait, in: query, description: "How long to wait for a first change, at most 30s.", schema: {type: string, default: 0s}}
       responses:
-        "200":
-          description: Some changes, or none.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [changes, ack, caughtUp]
-                properties:
-                  changes:
-                    type: array
-                    items:
-                      type: object
-                      required: [table, tableId, key, version]
-                      properties: {table: {type: string}, tableId: {$ref: "#/components/schemas/TableId"}, key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {$ref: "#/components/schemas/Document"}, deleted: {const: true}}
-                  ack: {type: string, description: To be sent once these changes have been dealt with.}
-                  caughtUp: {type: boolean, description: "There are no changes, and none is left of the writes that this site acknowledged before the call."}
+        "200": {$ref: "#/components/responses/Changes"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [Feeds]
+      operationId: readFeedAhead
+      summary: Read the changes that follow an answer which is not acknowledged yet
+      description: It acknowledges nothing, and never says `caughtUp`. Its own ack may cover the earlier answer's changes too, so deal with those first.
+      x-role: reader
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - {name: segments, in: query, description: As for the earlier answer., schema: {type: integer, minimum: 1, default: 1}}
+        - {name: segment, in: query, description: As for the earlier answer., schema: {type: integer, minimum: 0, default: 0}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [ack], properties: {ack: {type: string}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changes"}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -1245,6 +1247,23 @@ components:
 
     name: {name: name, in: path, required: true, schema: {type: string}}
   responses:
+    Changes:
+      description: Some changes, or none.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [changes, ack, caughtUp]
+            properties:
+              changes:
+                type: array
+                items:
+                  type: object
+                  required: [table, tableId, key, version]
+                  properties: {table: {type: string}, tableId: {$ref: "#/components/schemas/TableId"}, key: {type: string}, version: {$ref: "#/components/schemas/Version"}, doc: {$ref: "#/components/schemas/Document"}, deleted: {const: true}}
+              ack: {type: string, description: To be sent once these changes have been dealt with.}
+              caughtUp: {type: boolean, description: "There are no changes, and none is left of the writes that this site acknowledged before the call."}
+              more: {type: boolean, description: Further changes are likely to be waiting.}
     Problem:
       description: Refused (4xx), or with an unknown outcome (5xx). A 429 carries `Retry-After`.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DecantClient {
     private final Transport transport;
+    private final Feeds feeds;
 
     private DecantClient(Transport transport) {
         this.transport = transport;
+        this.feeds = new Feeds(transport);
     }
 
     public static Builder builder() {
@@ -52,7 +54,7 @@ public final class DecantClient {
     }
 
     public Feeds feeds() {
-        return new Feeds(transport);
+        return feeds;
     }
 
     public Moves moves() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This site's feeds of changed documents. Every changed key comes at least once, in no order: keep the greatest version.
+ * During a backlog it reads one page ahead, so a change may show a state from some seconds before the call.
  *
  * <pre>{@code
  * while (true) {
@@ -44,13 +45,18 @@ public final class Feeds {
         }
     }
 
-    /** @param caughtUp there are no changes, and none is left of the writes that this site acknowledged before the call */
-    public record Changes(List<Change> changes, String ack, boolean caughtUp) {}
+    /**
+     * @param caughtUp there are no changes, and none is left of the writes that this site acknowledged before the call
+     * @param more further changes are likely to be waiting, and are being read ahead
+     */
+    public record Changes(List<Change> changes, String ack, boolean caughtUp, boolean more) {}
 
     private final Transport transport;
+    private final FeedPages pages;
 
     Feeds(Transport transport) {
         this.transport = transport;
+        this.pages = new FeedPages(transport);
     }
 
     /** It covers the writes from now on to all tables whose names begin so, future ones too. Harmless to repeat. */
@@ -70,24 +76,24 @@ public final class Feeds {
 
     /** The same for one of several consumers, counted from 0. */
     public Call<Changes> changes(String name, int segment, int segments, int limit, Duration wait) {
-        return transport.call(
-                Request.get("feeds", name, "changes")
-                        .query("segment", segment)
-                        .query("segments", segments)
-                        .query("limit", limit)
-                        .waiting(wait),
-                Changes.class);
+        return () -> pages.next(new FeedPages.Share(name, segment, segments, limit), wait);
     }
 
     /** Until this is done, those changes come again. */
     public Call<Void> acknowledge(String name, Changes dealtWith) {
         return transport
                 .call(Request.post("feeds", name, "acks").body(Map.of("ack", dealtWith.ack())))
-                .map(done -> null);
+                .map(done -> {
+                    pages.acknowledged(dealtWith.ack());
+                    return null;
+                });
     }
 
     /** Whether or not it exists. */
     public Call<Void> delete(String name) {
-        return transport.call(Request.delete("feeds", name)).map(done -> null);
+        return transport.call(Request.delete("feeds", name)).map(done -> {
+            pages.forget(name);
+            return null;
+        });
     }
 }

@@ -88,7 +88,7 @@ public final class FeedVerbs {
         return some.changes().size() > PAGE / 2;
     }
 
-    /** A segment's next page comes only once the last is acknowledged, so alone it would have the cluster and this process work in turns. */
+    /** Each segment is parsed and printed by a thread of its own. */
     private static void readBacklog(Feeds feeds, String name, CommandSession session) {
         List<CompletableFuture<Void>> readers = IntStream.range(0, SEGMENTS_OF_A_BACKLOG)
                 .mapToObj(segment -> CompletableFuture.runAsync(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -33,6 +34,9 @@ public final class ReadsClients implements AutoCloseable {
     private static final int WRITERS_IN_A_SITE = 4;
     private static final int PREFIXES = 40;
     private static final Duration REST = Duration.ofMillis(50);
+
+    /** By site, the start of the call in which the client has asked for the next page. */
+    private final Map<String, Long> readAheadSince = new ConcurrentHashMap<>();
 
     private final Map<String, DecantClient> sites;
     private final String table;
@@ -141,10 +145,11 @@ public final class ReadsClients implements AutoCloseable {
         Feeds feeds = requireNonNull(sites.get(site)).feeds();
         long began = System.nanoTime();
         Feeds.Changes some = feeds.changes(table, REST).execute();
+        Long askedEarlier = some.more() ? readAheadSince.put(site, began) : readAheadSince.remove(site);
         history.feeds()
                 .add(new Fed(
                         site,
-                        began,
+                        askedEarlier == null || some.changes().isEmpty() ? began : askedEarlier,
                         some.changes().stream()
                                 .map(it -> new State(it.key(), it.version(), it.json()))
                                 .toList(),

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** server/README.md. */
@@ -104,6 +105,39 @@ abstract class AccessCases {
                 socket.close();
             }
         }
+    }
+
+    @Test
+    void conditionsPatchesListingsAndCollectionsKeepToATokensRoleAndTables() {
+        Api mine = as("operator", "ours-");
+        Api reader = as("reader", "");
+        String table = sites.create("guarded", 1);
+        String version =
+                api.put(doc(table, "k"), "{}").expect(200).get("version").asText();
+        String op = "{'table':'guarded','key':'k',%s}";
+        List<String> ops = Stream.of(
+                        "'op':'get','atLeast':'" + version + "'",
+                        "'op':'patch','doc':{}",
+                        "'op':'put','ifMatch':'*','doc':{}",
+                        "'op':'delete','ifMatch':'*'",
+                        "'op':'put','ttl':'1s','doc':{}")
+                .map(op::formatted)
+                .toList();
+
+        assertThat(mine.batch(ops)).extracting(it -> it.get("status").asInt()).containsOnly(403);
+        assertThat(reader.batch(ops))
+                .extracting(it -> it.get("status").asInt())
+                .containsExactly(200, 403, 403, 403, 403);
+        mine.get(doc(table, "k") + "?atLeast=" + version).expect(403, "forbidden");
+        mine.get("/v1/tables/guarded/docs?prefix=p/").expect(403, "forbidden");
+        for (Api caller : List.of(mine, reader)) {
+            caller.put(doc(table, "k") + "?ttl=1s", "{}").expect(403, "forbidden");
+            caller.send("DELETE", doc(table, "k"), new byte[0], "If-Match", "*").expect(403, "forbidden");
+            caller.send("PATCH", doc(table, "k"), "{}".getBytes(StandardCharsets.UTF_8))
+                    .expect(403, "forbidden");
+            caller.post("/v1/tables/guarded/moves", "{'collect':'0s'}").expect(403, "forbidden");
+        }
+        assertThat(Sites.scan(api, table)).isEqualTo(Map.of("k", version));
     }
 
     @Test

@@ -3,8 +3,12 @@ package dev.decant.lab.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.client.Feeds;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +74,33 @@ abstract class FeedCases {
                 .expect(403, "forbidden");
         narrow.delete("/v1/feeds/shared").expect(403, "forbidden");
         assertThat(drain(api, "shared", "")).containsOnlyKeys("a", "b");
+    }
+
+    @Test
+    void readingAheadAcknowledgesNothing() {
+        api.put("/v1/feeds/ahead", "{'tablePrefix':'ahead-fed'}").expect(200);
+        Map<String, String> written = sites.fill(sites.create("ahead-fed", 4), 30);
+        Set<String> seen = new TreeSet<>();
+        JsonNode page = api.get("/v1/feeds/ahead/changes").expect(200);
+        sites.fill(sites.create("ahead-other", 4), 30);
+        api.post("/v1/feeds/ahead/changes", "{'ack':" + page.get("ack") + "}").expect(200);
+        api.post("/v1/feeds/ahead/changes", "{'ack':'AAAA'}").expect(400, "invalid-ack");
+
+        Feeds feeds = sites.cluster().client(sites.cluster().sites().get(0)).feeds();
+        for (int i = 0; i < 3; i++) {
+            assertThat(feeds.changes("ahead", 0, 1, 4, Duration.ZERO).execute().changes())
+                    .isNotEmpty();
+        }
+        Sites.await(
+                () -> {
+                    Feeds.Changes some =
+                            feeds.changes("ahead", 0, 1, 4, Duration.ZERO).execute();
+                    some.changes().forEach(it -> seen.add(it.key()));
+                    feeds.acknowledge("ahead", some).execute();
+                    return some;
+                },
+                Feeds.Changes::caughtUp);
+        assertThat(seen).isEqualTo(written.keySet());
     }
 
     @Test

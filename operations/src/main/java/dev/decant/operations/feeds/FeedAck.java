@@ -10,4 +10,12 @@ import java.util.List;
  * @param scope the prefix of the tables that it speaks for. A token that sees only some of a feed's tables acknowledges only those
  */
 public record FeedAck(
-        @Tag(1) long feed, @Tag(2) String scope, @Tag(3) List<FeedPosition> positions) {}
+        @Tag(1) long feed, @Tag(2) String scope, @Tag(3) List<FeedPosition> positions) {
+    List<FeedPosition> addedTo(List<FeedPosition> stored) {
+        return stored.stream()
+                .map(old -> positions.stream()
+                        .filter(it -> it.group() == old.group())
+                        .reduce(old, FeedPosition::merge))
+                .toList();
+    }
+}

@@ -85,7 +85,14 @@ final class FeedRead {
     private CompletableFuture<Void> woken = Async.done();
     private boolean isMakingSure;
 
-    FeedRead(Parts parts, Feed feed, FeedQuery query, List<FeedPosition> positions) {
+    /** Whether it begins beyond what has been acknowledged. It must then store no position, or those changes would never come again. */
+    private final boolean isAhead;
+
+    /** A feed whose positions cannot be stored falls behind the logs, so it must not be told that it has caught up. */
+    private boolean hasSaved;
+
+    FeedRead(Parts parts, Feed feed, FeedQuery query, List<FeedPosition> positions, boolean isAhead) {
+        this.isAhead = isAhead;
         this.parts = parts;
         this.feed = feed;
         this.query = query;
@@ -235,8 +242,11 @@ final class FeedRead {
 
     /** Nobody acknowledges an empty answer, and a feed of quiet tables must not fall behind the writes of others. */
     private CompletableFuture<Void> savePassedOver() {
-        return Async.bestEffort(parts.store.save(
-                ackOf(it -> !it.hasChanges && !it.stored.vector().covers(it.position.vector()))));
+        return isAhead
+                ? Async.done()
+                : Async.bestEffort(parts.store
+                        .save(ackOf(it -> !it.hasChanges && !it.stored.vector().covers(it.position.vector())))
+                        .thenRun(() -> hasSaved = true));
     }
 
     /** It stops at the first group that is in use, as one failure is enough to fail an empty answer. */
@@ -257,9 +267,11 @@ final class FeedRead {
         Optional<Throwable> failure =
                 cursors.stream().flatMap(it -> Stream.ofNullable(it.failure)).findFirst();
         boolean isEmpty = gathered.isEmpty();
+        boolean hasMore = !isEmpty && !due.isEmpty();
         return isEmpty && failure.isPresent()
                 ? failedFuture(failure.get())
-                : completedFuture(new FeedPage(gathered.take(), ackOf(it -> it.hasChanges), isEmpty && isCaughtUp()));
+                : completedFuture(new FeedPage(
+                        gathered.take(), ackOf(it -> it.hasChanges), isEmpty && isCaughtUp() && hasSaved, hasMore));
     }
 
     private FeedAck ackOf(Predicate<Cursor> which) {

@@ -1,6 +1,5 @@
 package dev.decant.operations.feeds;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -214,6 +212,12 @@ public final class Feeds {
 
     /** @param isWanted whether it is still worth waiting */
     public CompletableFuture<FeedPage> read(Feed feed, FeedQuery query, BooleanSupplier isWanted) {
+        return read(feed, query, Optional.empty(), isWanted);
+    }
+
+    /** @param after for one who reads ahead: the changes of this ack are passed over, and stay unacknowledged */
+    public CompletableFuture<FeedPage> read(
+            Feed feed, FeedQuery query, Optional<FeedAck> after, BooleanSupplier isWanted) {
         CompletableFuture<Map<Long, LogEnds.End>> ends = logEnds.read();
         return client.directory()
                 .groupIds()
@@ -223,7 +227,11 @@ public final class Feeds {
                                 new FeedRead.Parts(loop, logs, changes, store, turns, this::isUnused),
                                 feed,
                                 query,
-                                positions)
+                                after.filter(it -> it.feed() == feed.id()
+                                                && query.scope().startsWith(it.scope()))
+                                        .map(it -> it.addedTo(positions))
+                                        .orElse(positions),
+                                after.isPresent())
                         .run(isWanted));
     }
 
@@ -232,12 +240,14 @@ public final class Feeds {
         if (ack.feed() != feed.id()) {
             return Async.done();
         }
-        Map<Long, FeedPosition> given = new TreeMap<>();
-        ack.positions().forEach(it -> given.put(it.group(), it));
-        return store.positions(feed.id(), ack.scope(), List.copyOf(given.keySet()))
-                .thenApply(stored -> stored.stream()
-                        .map(it -> it.merge(requireNonNull(given.get(it.group()))))
-                        .toList())
+        return store.positions(
+                        feed.id(),
+                        ack.scope(),
+                        ack.positions().stream()
+                                .map(FeedPosition::group)
+                                .sorted()
+                                .toList())
+                .thenApply(ack::addedTo)
                 .thenCompose(merged -> store.save(new FeedAck(feed.id(), ack.scope(), merged)));
     }
 }

@@ -1,6 +1,7 @@
 package dev.decant.server.api;
 
 import dev.decant.operations.feeds.Feed;
+import dev.decant.operations.feeds.FeedAck;
 import dev.decant.operations.feeds.FeedPage;
 import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.operations.feeds.Feeds;
@@ -15,6 +16,7 @@ import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
@@ -52,9 +54,15 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements Rou
         routes.get("/v1/feeds", Role.READER, this::list).checkingPrefixItself().in(Route.Lane.LISTING);
         routes.put(PATH, Role.OPERATOR, this::create).checkingPrefixItself().actingOnEveryRepeat();
         routes.delete(PATH, Role.OPERATOR, this::delete).checkingPrefixItself().actingOnEveryRepeat();
-        routes.get(PATH + "/changes", Role.READER, this::read)
+        routes.get(PATH + "/changes", Role.READER, call -> read(call, Optional.empty()))
                 .withQuery("segment", "segments", "limit", "wait")
                 .checkingPrefixItself()
+                .in(Route.Lane.WAITING);
+        routes.post(PATH + "/changes", Role.READER, this::readAhead)
+                .withQuery("segment", "segments", "limit")
+                .withBodyUpTo(ACK_BYTES, "body-too-large")
+                .checkingPrefixItself()
+                .actingOnEveryRepeat()
                 .in(Route.Lane.WAITING);
         routes.post(PATH + "/acks", Role.READER, this::acknowledge)
                 .withBodyUpTo(ACK_BYTES, "body-too-large")
@@ -88,7 +96,13 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements Rou
                 .thenApply(deleted -> Reply.json(200, Map.of("name", name)));
     }
 
-    private CompletableFuture<Reply> read(ApiCall call) {
+    private CompletableFuture<Reply> readAhead(ApiCall call) {
+        return new SignedAcks(secrets, nameIn(call))
+                .open(call.body(Acknowledgement.class).ack())
+                .thenCompose(ack -> read(call, Optional.of(ack)));
+    }
+
+    private CompletableFuture<Reply> read(ApiCall call, Optional<FeedAck> after) {
         int segments = call.query("segments", 1, Integer.MAX_VALUE, 1);
         int segment = call.query("segment", 0, segments - 1, 0);
         int limit = InputValidation.limit(call);
@@ -96,15 +110,20 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements Rou
         return feeds.find(nameIn(call))
                 .thenCompose(feed -> {
                     String scope = feed.scopeFor(call.grant().prefix()).orElseThrow(() -> forbidden(call));
-                    return feeds.read(feed, new FeedQuery(scope, segment, segments, limit, wait), call::mayGoOnWaiting);
+                    return feeds.read(
+                            feed, new FeedQuery(scope, segment, segments, limit, wait), after, call::mayGoOnWaiting);
                 })
                 .thenCompose(page -> call.confirmToken()
                         .thenCompose(stillValid -> new SignedAcks(secrets, nameIn(call)).seal(page.ack()))
                         .thenApply(ack -> render(page, ack)));
     }
 
+    /** The ack comes first, so that a client can ask for the next page before it has parsed this one. */
     private static Reply render(FeedPage page, String ack) {
-        DocumentJsonWriter json = new DocumentJsonWriter().add("{\"changes\":[");
+        DocumentJsonWriter json = new DocumentJsonWriter()
+                .add("{\"ack\":")
+                .addText(ack)
+                .add(",\"more\":" + page.hasMore() + ",\"changes\":[");
         String comma = "";
         for (FeedPage.Changed change : page.changes()) {
             Row row = change.row();
@@ -120,10 +139,7 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements Rou
                     .add("}");
             comma = ",";
         }
-        return Reply.ok(json.add("],\"ack\":")
-                .addText(ack)
-                .add(",\"caughtUp\":" + page.isCaughtUp() + "}")
-                .take());
+        return Reply.ok(json.add("],\"caughtUp\":" + page.isCaughtUp() + "}").take());
     }
 
     private CompletableFuture<Reply> acknowledge(ApiCall call) {
