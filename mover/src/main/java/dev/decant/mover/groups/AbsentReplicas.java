@@ -4,7 +4,6 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.catalog.StoreClient;
@@ -12,7 +11,6 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.CollectionNotes;
 import dev.decant.store.transfer.ErasureCalls;
-import dev.decant.store.transfer.TransferCalls;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +68,7 @@ final class AbsentReplicas {
                                         holder -> hear(earlier, task, incarnation, holder, found.shards(), source))));
     }
 
-    /** Gives the source's quorum all that the replica has of these shards. */
+    /** Done once the source's quorum has all that the replica has of these shards. */
     private CompletableFuture<Void> hear(
             EarlierCopies earlier,
             MoveTask task,
@@ -83,13 +81,13 @@ final class AbsentReplicas {
                         held,
                         Copies.SHARDS_AT_ONCE,
                         shard -> shard.storage().equals(source.id())
-                                ? replicas.errands()
-                                        .run(
-                                                holder,
-                                                TransferCalls.CARRY,
-                                                new TransferCalls.Carry(
-                                                        shard, List.of(shard), false, WorkPriority.MOVE, 0),
-                                                task::isWanted)
+                                ? replicas.marks()
+                                        .of(holder, shard)
+                                        .thenCompose(mark -> replicas.marks()
+                                                .covering(
+                                                        shard,
+                                                        mark.body().vector(),
+                                                        store.limits().callTimeout()))
                                 : copies.carryLate(
                                         holder,
                                         shard,
