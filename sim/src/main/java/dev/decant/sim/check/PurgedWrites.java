@@ -70,21 +70,25 @@ final class PurgedWrites {
     }
 
     /**
-     * A collection may pass over an old write whose site was retired, or lost more disks than a group survives. But it may only if the
-     * disk that still has it has been lost too, or its node removed, or if too many disks were lost once more during the collection.
+     * A write that a collection has passed over may be dropped only if the disk that still has it has been lost too, or its node
+     * removed, or if too many disks were lost once more since the table began to collect.
      */
     boolean isKept(String table, Optional<Version> held, Key key, Version write, List<Member> holders) {
-        History history = checker.history(table);
-        boolean mayBeUnmet = checker.excessesOf(table) > 0
-                || history.sitesThatAcknowledged(write).allMatch(world.backend()::isFenced);
-        return history.accountsFor(held, key, write)
+        return checker.history(table).accountsFor(held, key, write)
                 || (held.isEmpty()
-                        && history.isBelowFloor(write)
-                        && mayBeUnmet
+                        && mayBePassedOver(table, write)
                         && (checker.erasures().hasHadExcessSinceCollecting(table)
                                 || holders.stream()
                                         .anyMatch(it -> it.folder().replacements() > 0
                                                 || checker.erasures().isRemoved(it.node()))));
+    }
+
+    /** Whether a collection may have gone on without the write: its site was retired, or more disks were lost than a group survives. */
+    boolean mayBePassedOver(String table, Version write) {
+        History history = checker.history(table);
+        return history.isBelowFloor(write)
+                && (checker.excessesOf(table) > 0
+                        || history.sitesThatAcknowledged(write).allMatch(world.backend()::isFenced));
     }
 
     private Optional<Version> versionIn(int site, Storage storage, Key key) {
