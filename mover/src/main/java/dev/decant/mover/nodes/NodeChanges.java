@@ -180,6 +180,9 @@ public final class NodeChanges {
 
     private static Change arrival(SiteSurvey survey, NodeRef node) {
         Standing standing = survey.standings().of(node);
+        if (standing.stage().isRemoved()) {
+            throw wasRemoved(node);
+        }
 
         SiteSurvey after = survey.with(
                 node, survey.reportOf(node).isPresent() ? Standing.Stage.ARRIVING : Standing.Stage.EXPECTED);

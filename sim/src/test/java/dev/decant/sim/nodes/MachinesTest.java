@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import dev.decant.store.format.Standing;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,6 +83,17 @@ class MachinesTest {
 
         assertThat(trial.get("east", "t", "k")).contains("1");
         trial.end();
+    }
+
+    @Test
+    void aNodeThatIsRemovedWhileItIsBeingAddedStaysRemoved() {
+        SimulatedNode silent = world.nodes().addNode("east", "hot");
+        silent.die();
+        CompletableFuture<?> added = world.nodes().operator().order(silent, changes -> changes.add(silent.self()));
+        world.runFor(ofSeconds(1));
+        world.await(world.nodes().operator().clientIn(0).nodes().add(silent.self(), Standing.FOUNDING.ordered(Standing.Stage.REMOVED)));
+
+        assertThatThrownBy(() -> world.await(added)).hasMessageContaining("removed for good");
     }
 
     @Test
