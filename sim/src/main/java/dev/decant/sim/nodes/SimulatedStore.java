@@ -29,6 +29,7 @@ import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.Standing;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
@@ -234,12 +235,21 @@ public final class SimulatedStore extends Backend {
             if (!waitingFor.isEmpty() && !node.isDead() && !isOutside(node.site())) {
                 return node + " waits for " + waitingFor;
             }
+            if (!node.isOut() && !isFenced(node.site()) && !isOutside(node.site()) && isListedAsRemoved(node)) {
+                return node + " has not heard that it is removed";
+            }
         }
         return trios.all().stream()
                 .filter(it -> it.waitsForTheDead(operator.canReplaceIn(it)))
                 .map(it -> it + " has no quorum without the dead")
                 .findFirst()
                 .orElse("");
+    }
+
+    private boolean isListedAsRemoved(SimulatedNode node) {
+        return visible(node.site(), MetadataPartition.everywhere("standings")).stream()
+                .anyMatch(line -> line.key().equals(node.self().name())
+                        && Tagged.decode(Standing.class, line.value()).stage().isRemoved());
     }
 
     /** A successor may wait for ever beside a dead neighbour, and a replica that it has replaced never votes again. */
