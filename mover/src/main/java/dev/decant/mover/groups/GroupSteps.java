@@ -315,9 +315,11 @@ public final class GroupSteps implements StepWork {
                                                         ? CompletableFuture.completedFuture(false)
                                                         : isLongRound(task, source, pacer)))
                                 .thenAccept(wereLong -> roundsLeft[0] = wereLong.contains(true) ? roundsLeft[0] : 0))
-                .exceptionallyCompose(
-                        failure -> lost.restore(task.table(), incarnation, target.orElseThrow(), task::isWanted)
-                                .thenCompose(restored -> CompletableFuture.failedFuture(failure)));
+                .exceptionallyCompose(failure -> {
+                    lost.suspect(task.table(), sources);
+                    return lost.restore(task.table(), incarnation, target.orElseThrow(), task::isWanted)
+                            .thenCompose(restored -> CompletableFuture.failedFuture(failure));
+                });
     }
 
     /**

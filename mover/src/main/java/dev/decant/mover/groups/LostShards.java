@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +70,16 @@ public final class LostShards {
     /** So many of the group's replicas have started anew that this site may have lost shards of it. */
     void suspect(long group) {
         suspects.add(group);
+    }
+
+    /** A copy may have come to be live only after the audit of its loss. */
+    void suspect(String table, List<Storage> storages) {
+        putOff(
+                table,
+                storages.stream()
+                        .flatMap(it -> it.runs().stream())
+                        .map(Storage.Run::group)
+                        .collect(Collectors.toSet()));
     }
 
     /** A replica that has lost a shard cannot say which, so the catalog is asked what the group should have. */

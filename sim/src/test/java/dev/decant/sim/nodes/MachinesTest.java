@@ -1,6 +1,5 @@
 package dev.decant.sim.nodes;
 
-import dev.decant.store.format.Standing;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.decant.sim.machine.Machine;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.Standing;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,7 +91,11 @@ class MachinesTest {
         silent.die();
         CompletableFuture<?> added = world.nodes().operator().order(silent, changes -> changes.add(silent.self()));
         world.runFor(ofSeconds(1));
-        world.await(world.nodes().operator().clientIn(0).nodes().add(silent.self(), Standing.FOUNDING.ordered(Standing.Stage.REMOVED)));
+        world.await(world.nodes()
+                .operator()
+                .clientIn(0)
+                .nodes()
+                .add(silent.self(), Standing.FOUNDING.ordered(Standing.Stage.REMOVED)));
 
         assertThatThrownBy(() -> world.await(added)).hasMessageContaining("removed for good");
     }
