@@ -4,6 +4,7 @@ import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.access.RateDivision;
 import dev.decant.server.http.RouteGroup;
@@ -12,6 +13,7 @@ import dev.decant.server.monitoring.NodeGauges;
 import dev.decant.server.monitoring.SiteGauges;
 import dev.decant.server.monitoring.SiteReports;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The mover's role, which also reports on its site. */
@@ -25,6 +27,7 @@ final class MoverProcess implements ProcessRole {
     private final RateDivision rates;
     private final TokenShares shares;
     private boolean reachesCatalog;
+    private Optional<List<SiteReports.Process>> justPublished = Optional.empty();
 
     MoverProcess(SharedComponents components) {
         Ports ports = components.ports();
@@ -48,11 +51,24 @@ final class MoverProcess implements ProcessRole {
 
     private CompletableFuture<Void> report() {
         gauges.showMoves(role.longestAtEachStep());
-        return reports.processes()
-                .whenComplete((read, failure) -> reachesCatalog = failure == null)
-                .thenCompose(reports::publish)
-                .thenCompose(published -> rates.divide())
-                .thenCompose(divided -> reports.read().thenAcceptBoth(role.agreement(), gauges::show));
+        return CompletableFuture.allOf(
+                reports.processes()
+                        .whenComplete((read, failure) -> reachesCatalog = failure == null)
+                        .thenCompose(this::publishUnlessQuiet),
+                rates.divide());
+    }
+
+    /** Each report is a write at every replica of the catalog. So a site that has no news leaves every second one out. */
+    private CompletableFuture<Void> publishUnlessQuiet(List<SiteReports.Process> processes) {
+        List<SiteReports.Process> news =
+                processes.stream().map(SiteReports.Process::withoutAge).toList();
+        boolean isQuiet = justPublished.equals(Optional.of(news));
+        justPublished = Optional.empty();
+        return isQuiet
+                ? Async.done()
+                : reports.publish(processes)
+                        .thenCompose(published -> reports.read().thenAcceptBoth(role.agreement(), gauges::show))
+                        .thenRun(() -> justPublished = Optional.of(news));
     }
 
     @Override

@@ -107,6 +107,9 @@ public final class ServerProcess {
         try (JsonLogs logs = new JsonLogs(config.name(), config.site());
                 NettyLoop loop = new NettyLoop(wall)) {
             SharedComponents components = wire(config, loop);
+            if (role == Role.MOVER) {
+                loop.keepInStep();
+            }
             ServerProcess daemon =
                     loop.await(() -> CompletableFuture.completedFuture(new ServerProcess(role, components)));
             loop.await(() -> daemon.start(loop, tls, signalled));

@@ -53,7 +53,7 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
         long spent = budget.spentNanos() - spentNanos;
         spentNanos += spent;
         budget.restrainTo(restraint.sample(spent > QUIET_NANOS));
-        loop.after(SAMPLE_EVERY, () -> sample(loop));
+        loop.inStep(SAMPLE_EVERY, () -> sample(loop));
     }
 
     @Override

@@ -176,7 +176,7 @@ final class StorageProcess {
             systemd.started();
         }
         int next = report.isReady() ? 0 : looksUnready + 1;
-        loop.within(LOOK_EVERY, () -> look(next));
+        loop.inStep(LOOK_EVERY, () -> look(next));
     }
 
     private <T> CompletableFuture<T> onLoop(Supplier<T> step) {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The caller's end of one connection. A request is sent on it once or never, and on no other. */
@@ -158,7 +157,7 @@ final class CallerSocket extends FramedSocket {
                 sweep.cancel(false);
             }
             sweepAt = deadline;
-            sweep = loop.netty().schedule(this::failOverdue, deadline - loop.nanos(), TimeUnit.NANOSECONDS);
+            sweep = loop.lookBy(deadline, this::failOverdue);
         }
     }
 

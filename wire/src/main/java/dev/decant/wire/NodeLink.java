@@ -68,7 +68,7 @@ final class NodeLink {
 
     /** All links look at the same moments, so an idle process wakes once for all of them. */
     private void lookLater() {
-        loop.after(LOOK_EVERY.minusNanos(Math.floorMod(loop.nanos(), LOOK_EVERY.toNanos())), this::look);
+        loop.atNext(LOOK_EVERY, this::look);
     }
 
     private void look() {

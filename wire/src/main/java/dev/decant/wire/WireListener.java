@@ -143,7 +143,7 @@ public final class WireListener implements AutoCloseable {
 
     private void tick(Channel listening) {
         if (listening.isOpen()) {
-            loop.after(TICK.minusNanos(Math.floorMod(loop.nanos(), TICK.toNanos())), () -> tick(listening));
+            loop.atNext(TICK, () -> tick(listening));
             List.copyOf(sockets).forEach(ServedSocket::tick);
             rooms.values().forEach(LaneRoom::forgetShortage);
         }

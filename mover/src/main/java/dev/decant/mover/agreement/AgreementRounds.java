@@ -36,6 +36,7 @@ public final class AgreementRounds {
 
     private final List<PeriodicTask> routines;
     private final Map<Flow, PeriodicTask> rounds = new LinkedHashMap<>();
+    private boolean hasPosted;
 
     public AgreementRounds(
             Ports ports,
@@ -57,7 +58,7 @@ public final class AgreementRounds {
         this.routines = List.of(
                 new PeriodicTask(ports, limits::heartbeat, this::share),
                 new PeriodicTask(
-                        ports, limits::lately, () -> membership.owns("beacon") ? board.postBeacon() : Async.done()),
+                        ports, () -> hasPosted ? limits.repairRound().dividedBy(2) : limits.lately(), this::postBeacon),
                 new RequestedRepairRunner(ports, limits, membership, repair).routine(),
                 new RepairAdoption(ports, settings, membership).routine());
     }
@@ -72,6 +73,11 @@ public final class AgreementRounds {
 
     public CompletableFuture<Map<String, RepairWatermark>> agreement() {
         return board.ofAllSites(Optional.empty());
+    }
+
+    private CompletableFuture<Void> postBeacon() {
+        hasPosted = false;
+        return membership.owns("beacon") ? board.postBeacon().thenRun(() -> hasPosted = true) : Async.done();
     }
 
     private CompletableFuture<Void> share() {
@@ -113,7 +119,13 @@ public final class AgreementRounds {
                     }
                 });
             }
-            return round(flow);
+            // Movers are in step, so every site's next beacon is on its way just now.
+            return (isRoutine
+                            ? Async.sleep(
+                                    ports.loop(),
+                                    settings.limits().repairRound().dividedBy(40))
+                            : Async.done())
+                    .thenCompose(waited -> round(flow));
         });
     }
 

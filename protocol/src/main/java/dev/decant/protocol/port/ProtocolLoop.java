@@ -15,9 +15,14 @@ public interface ProtocolLoop extends Executor {
     /** Runs the task on the loop after at least this long. */
     void after(Duration delay, Runnable task);
 
-    /** For routine work. It may run sooner, by up to half of the delay, so that an idle process wakes once for many tasks. */
+    /** For routine work. It may run sooner, by up to two thirds of the delay, so that an idle process wakes once for many tasks. */
     default void within(Duration delay, Runnable task) {
         after(delay, task);
+    }
+
+    /** The same, at moments at which other processes wake too. For work among a few peers, as nothing spreads it out. */
+    default void inStep(Duration delay, Runnable task) {
+        within(delay, task);
     }
 
     /** Runs the task on the loop soon. The only method that other threads may call. */

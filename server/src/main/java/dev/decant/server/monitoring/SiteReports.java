@@ -50,7 +50,12 @@ public final class SiteReports {
             double requestsPerSecond,
             double readP99Millis,
             double writeP99Millis,
-            double moveMbPerSecond) {}
+            double moveMbPerSecond) {
+        public Process withoutAge() {
+            return new Process(
+                    name, role, url, ready, 0, requestsPerSecond, readP99Millis, writeP99Millis, moveMbPerSecond);
+        }
+    }
 
     public record Report(long atMillis, List<Process> processes, List<Disk> disks) {
         public Report {

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +59,7 @@ final class Upkeep implements AutoCloseable {
     private final File dataFolder;
     private final Room room;
     private final NoteFile note;
-    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(6, Pools.named("disk-upkeep"));
+    private final List<ScheduledExecutorService> timers = new CopyOnWriteArrayList<>();
     private final Set<RocksDisk> halted = new HashSet<>();
     private final CompactionTurns<RocksDisk> turns = new CompactionTurns<>();
     private Duration gatePatience = REACHES_GATE_WITHIN;
@@ -288,15 +289,18 @@ final class Upkeep implements AutoCloseable {
         }
     }
 
+    /** Each task has a thread, as any may block. Those of one pool would wake each other for every run. */
     private void every(Duration period, Runnable task) {
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Pools.named("disk-upkeep"));
+        timers.add(timer);
         timer.scheduleWithFixedDelay(task, period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Waits for what is under way, which uses the engine. */
     @Override
     public void close() {
-        timer.shutdown();
-        while (!timer.isTerminated()) {
+        timers.forEach(ScheduledExecutorService::shutdown);
+        while (!timers.stream().allMatch(ScheduledExecutorService::isTerminated)) {
             LockSupport.parkNanos(1_000_000);
         }
     }

@@ -30,6 +30,7 @@ public final class LineKeeper {
     private final StoreLimits limits;
     private final Shard shard;
     private final SlowClock slowClock;
+    private final KeptPages kept;
     private Key swept;
     private boolean isForgetting;
 
@@ -43,6 +44,7 @@ public final class LineKeeper {
         this.replica = replica;
         this.ports = ports;
         this.limits = limits;
+        this.kept = new KeptPages(replica::versionOf);
         this.shard = Shard.ofCatalog(replica.self().id().group());
         this.slowClock = new SlowClock(ports.loop(), limits.endedRowsStay());
         // A node that restarts often would otherwise never sweep the end.
@@ -51,17 +53,33 @@ public final class LineKeeper {
 
     public static void serve(LocalReplica replica, NodePorts ports, StoreLimits limits) {
         LineKeeper keeper = new LineKeeper(replica, ports, limits);
-        replica.handlers()
-                .on(
-                        Lines.READ,
-                        (site, reads) ->
-                                keeper.look((snapshot, now, longAgo) -> keeper.readAll(snapshot, reads, now, longAgo)));
+        replica.handlers().on(Lines.READ, (site, reads) -> keeper.answer(reads));
         keeper.sweepLater();
         LineWatchers.serve(replica, ports.loop());
     }
 
-    private <T> CompletableFuture<T> look(Reader<T> reader) {
-        long now = ports.loop().wallMicros();
+    private CompletableFuture<Lines.Pages> answer(Lines.Reads asked) {
+        List<Lines.Read> reads = asked.reads();
+        long micros = ports.loop().wallMicros();
+        List<Lines.Page> known = new ArrayList<>();
+        for (Lines.Read read : reads) {
+            kept.find(read, micros).ifPresent(known::add);
+        }
+        if (known.size() == reads.size()) {
+            return CompletableFuture.completedFuture(new Lines.Pages(known));
+        }
+        List<KeptPages.Start> starts =
+                reads.stream().map(it -> kept.start(it, micros)).toList();
+        return look(micros, (snapshot, now, longAgo) -> readAll(snapshot, asked, now, longAgo))
+                .thenApply(found -> {
+                    for (int i = 0; i < found.pages().size(); i++) {
+                        kept.keep(reads.get(i), starts.get(i), found.pages().get(i));
+                    }
+                    return found;
+                });
+    }
+
+    private <T> CompletableFuture<T> look(long now, Reader<T> reader) {
         long longAgo = slowClock.micros();
         return replica.snapshot()
                 .thenCompose(snapshot -> beside(() -> reader.read(snapshot, now, longAgo))
@@ -150,7 +168,8 @@ public final class LineKeeper {
     private void sweepLater() {
         ports.loop().after(limits.erasuresLast().dividedBy(30), () -> {
             if (replica.isOpen()) {
-                Async.bestEffort(look(this::sweep).thenAccept(next -> swept = next.orElse(Key.first(0))))
+                Async.bestEffort(look(ports.loop().wallMicros(), this::sweep)
+                                .thenAccept(next -> swept = next.orElse(Key.first(0))))
                         .thenRun(this::sweepLater);
             }
         });

@@ -51,7 +51,8 @@ final class SharedCalls {
 
     CompletableFuture<List<Answer<Lines.Page>>> read(String site, Lines.Read read) {
         Place place = new Place(site, read.shard());
-        return reads.add(place, read, 1)
+        // Routines that fall due together read together, and so go on together.
+        return reads.share(place, read, 1)
                 .thenCompose(share -> share.result().stream()
                                 .allMatch(
                                         it -> share.index() < it.body().pages().size())

@@ -55,6 +55,11 @@ final class TurnBatches<K, I, R> {
         if (underWay < FEW_CALLS) {
             return call(key, List.of(item)).thenApply(result -> new Share<>(result, 0));
         }
+        return share(key, item, weight);
+    }
+
+    /** The item waits for the end of this turn, however few calls are under way. */
+    CompletableFuture<Share<R>> share(K key, I item, long weight) {
         Batch batch = open.get(key);
         if (batch == null || batch.weight + weight > mostWeight) {
             batch = begin(key);

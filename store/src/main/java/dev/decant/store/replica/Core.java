@@ -90,7 +90,7 @@ record Core(
         timers.after(delay, () -> runIfOpen(task));
     }
 
-    /** See {@link ProtocolLoop#within}. */
+    /** See {@link ProtocolLoop#inStep}. */
     void within(Duration delay, Runnable task) {
         timers.within(delay, () -> runIfOpen(task));
     }

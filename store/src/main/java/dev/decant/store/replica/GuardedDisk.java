@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A disk whose first failure ends the run, whoever meets it. Its callers see only {@link Unavailable}. */
 final class GuardedDisk {
@@ -23,6 +24,9 @@ final class GuardedDisk {
     private final ProtocolLoop loop;
     private final Consumer<DiskFailure> onFailure;
     private boolean open = true;
+
+    /** Only once somebody has asked, so that the writes of tables do not pay for them. */
+    private @Nullable RowVersions versions;
 
     GuardedDisk(Disk disk, ProtocolLoop loop, Consumer<DiskFailure> onFailure) {
         this.disk = disk;
@@ -43,11 +47,23 @@ final class GuardedDisk {
     }
 
     CompletableFuture<Void> write(DiskBatch batch) {
-        return guard(() -> disk.write(batch), true);
+        return guard(() -> disk.write(batch), true).thenRun(() -> {
+            if (versions != null) {
+                versions.change(batch);
+            }
+        });
+    }
+
+    /** It grows before the writer hears that its write is done, so before any snapshot or acknowledgement tells of that. */
+    long versionOf(long hash) {
+        requireOpen();
+        versions = versions == null ? new RowVersions() : versions;
+        return versions.of(hash);
     }
 
     CompletableFuture<Void> ingest(List<Disk.StagedFile> files) {
-        return guard(() -> disk.ingest(files), true);
+        return guard(() -> disk.ingest(files), true)
+                .thenRun(() -> Optional.ofNullable(versions).ifPresent(RowVersions::changeAll));
     }
 
     List<byte[]> writtenLatelyAmong(List<byte[]> keys) {

@@ -75,6 +75,9 @@ public interface LocalReplica {
     /** Of the folders that it had set aside when this run began. */
     CompletableFuture<List<RemainsSnapshot>> remains();
 
+    /** While this stays the same, every snapshot that is asked for has the same rows of that hash. */
+    long versionOf(long hash);
+
     /** The caller closes it. */
     CompletableFuture<ReplicaSnapshot> snapshot();
 

@@ -231,6 +231,11 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public long versionOf(long hash) {
+        return core.disk().versionOf(hash);
+    }
+
+    @Override
     public CompletableFuture<ReplicaSnapshot> snapshot() {
         return core.snapshot().thenApply(snapshot -> snapshot);
     }

@@ -166,7 +166,7 @@ final class StreamSender {
                 send();
                 return;
             }
-            if (!isGathering && hasNews()) {
+            if (!isGathering && latest.gather().compareTo(latest.silence()) < 0 && hasNews()) {
                 isGathering = true;
                 core.after(latest.gather(), () -> {
                     isGathering = false;
@@ -179,7 +179,10 @@ final class StreamSender {
                 long before = batches;
                 core.within(silenceLeft, () -> {
                     isSilenceTimed = false;
-                    isDue |= batches == before && !isReading;
+                    // Rather a little early than at a moment of its own.
+                    isDue |= !isReading
+                            && (batches == before
+                                    || core.nanos() - sentAt > latest.silence().toNanos() / 2);
                     advance();
                 });
             }

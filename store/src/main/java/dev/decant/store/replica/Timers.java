@@ -26,7 +26,7 @@ final class Timers {
     }
 
     void within(Duration delay, Runnable task) {
-        set(loop::within, delay, task);
+        set(loop::inStep, delay, task);
     }
 
     private void set(BiConsumer<Duration, Runnable> timer, Duration delay, Runnable task) {

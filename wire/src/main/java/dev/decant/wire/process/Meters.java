@@ -1,6 +1,5 @@
 package dev.decant.wire.process;
 
-import dev.decant.protocol.port.ProtocolLoop;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
@@ -15,7 +14,7 @@ public final class Meters {
 
     private Meters() {}
 
-    public static PrometheusMeterRegistry of(ProtocolLoop loop) {
+    public static PrometheusMeterRegistry of(NettyLoop loop) {
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Runtime jvm = Runtime.getRuntime();
         Gauge.builder("decant.heap.used.bytes", () -> jvm.totalMemory() - jvm.freeMemory())
@@ -43,9 +42,9 @@ public final class Meters {
                 / 1000.0;
     }
 
-    private static void probe(ProtocolLoop loop, Timer lag) {
-        long due = loop.nanos() + PROBE_EVERY.toNanos();
-        loop.after(PROBE_EVERY, () -> {
+    private static void probe(NettyLoop loop, Timer lag) {
+        long due = loop.nextMultipleOf(PROBE_EVERY);
+        loop.after(Duration.ofNanos(due - loop.nanos()), () -> {
             lag.record(loop.nanos() - due, TimeUnit.NANOSECONDS);
             probe(loop, lag);
         });

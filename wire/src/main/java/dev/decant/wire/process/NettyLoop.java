@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -18,7 +19,6 @@ import java.util.random.RandomGeneratorFactory;
 
 /** One thread for clients' sockets, the protocol and the storage nodes' sockets, so a request never changes threads. */
 public final class NettyLoop implements ProtocolLoop, AutoCloseable {
-    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     static {
         // Its wrappers make every use of a buffer dearer, also of those that it does not sample.
@@ -29,20 +29,47 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
     private final EventLoop thread = group.next();
     private final RandomGenerator random;
     private final Clock wall;
-    /** Random, or all processes of a machine would wake at once. */
-    private final long phase;
+    /** By the wall clock, so that other processes have the same. */
+    private final Ticks common;
+
+    /** Random, or all of a site's servers and nodes would call its catalog at once. */
+    private volatile Ticks own;
 
     public NettyLoop(Clock wall) {
         this.wall = wall;
         byte[] seed = new byte[32];
         new SecureRandom().nextBytes(seed);
         this.random = RandomGeneratorFactory.of("L64X128MixRandom").create(seed);
-        this.phase = random.nextLong(TICK_NANOS);
+        this.own = new Ticks(random.nextLong(Ticks.CYCLE));
+        long intoCycle = Math.floorMod(wallMicros(), Ticks.CYCLE / 1000) * 1000;
+        this.common = new Ticks(nanos() - intoCycle);
+    }
+
+    /** Has all routine work run {@linkplain #inStep in step}. For a process of which a site has few. */
+    public void keepInStep() {
+        own = common;
+    }
+
+    /** Runs the task at the next multiple of a part of a second, which is the same moment in other processes. */
+    public void atNext(Duration period, Runnable task) {
+        thread.schedule(task, nextMultipleOf(period) - nanos(), TimeUnit.NANOSECONDS);
+    }
+
+    long nextMultipleOf(Duration period) {
+        long now = nanos();
+        return now + common.untilNext(now, period.toNanos());
     }
 
     /** For those who bring sockets. */
     public EventLoop netty() {
         return thread;
+    }
+
+    /** For a timeout that will hardly be due. It may look up to a second sooner, when the loop wakes anyway. */
+    public Future<?> lookBy(long deadline, Runnable look) {
+        long now = nanos();
+        long atTick = deadline - now + common.untilNext(deadline, Ticks.SECOND) - Ticks.SECOND;
+        return thread.schedule(look, atTick > 0 ? atTick : deadline - now, TimeUnit.NANOSECONDS);
     }
 
     /** Runs a step on the loop, and waits for its end. Only another thread may ask. */
@@ -74,9 +101,12 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
 
     @Override
     public void within(Duration delay, Runnable task) {
-        long nanos = delay.toNanos();
-        long early = Math.floorMod(nanos() + nanos - phase, TICK_NANOS);
-        thread.schedule(task, early <= nanos / 2 && nanos >= TICK_NANOS ? nanos - early : nanos, TimeUnit.NANOSECONDS);
+        thread.schedule(task, own.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void inStep(Duration delay, Runnable task) {
+        thread.schedule(task, common.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
     }
 
     @Override
