@@ -8,6 +8,7 @@ import dev.decant.storage.disk.Proofs;
 import dev.decant.storage.disk.RocksDisks;
 import dev.decant.storage.work.PacedWorkers;
 import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.Group;
 import dev.decant.store.host.StoreNode;
 import dev.decant.store.port.NodePorts;
 import dev.decant.wire.WireListener;
@@ -165,6 +166,9 @@ final class StorageProcess {
             return;
         }
         report = node.report();
+        if (report.replicas().stream().anyMatch(it -> it.id().group() == Group.CATALOG)) {
+            loop.keepInStep();
+        }
         if (report.isReady() && looksUnready > 0) {
             LOG.atInfo().addKeyValue("replicas", report.replicas().size()).log("ready");
         } else if (!report.isReady() && looksUnready % LOOKS_BETWEEN_COMPLAINTS == 0) {

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * The moments at which routine work runs. Most of what it costs an idle process is for caches that have gone cold since it last woke, so
- * ten tasks at one moment cost little more than three apart. Journal 2260.
+ * tasks cost less at one moment than apart. Journal 2260.
  *
  * @param phase a moment, by the monotonic clock, at which all periods begin
  */
