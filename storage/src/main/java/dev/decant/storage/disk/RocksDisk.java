@@ -22,6 +22,10 @@ final class RocksDisk implements Disk {
     /** Looking up more keys than these would hold up the loop, even in memory. */
     private static final int MOST_KEYS_ON_THE_LOOP = 256;
 
+    /** With documents of 1 KB they take under a hundredth of the heap. */
+    private static final int RECENT_KEYS =
+            (int) Long.highestOneBit(Math.min(2048, Runtime.getRuntime().maxMemory() >> 17));
+
     private final Database database;
     private final Proof proof;
     private final Optional<byte[]> noteAtOpening;
@@ -35,7 +39,9 @@ final class RocksDisk implements Disk {
     private final SmallFiles smallFiles;
     private final Scrubber scrubber;
     private final CalmFlush calmFlush;
+    private final WarmFlush warmFlush;
     private final FileWatch watch;
+    private final RecentValues recent = new RecentValues(RECENT_KEYS);
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
     private volatile long usedBytes;
@@ -56,6 +62,7 @@ final class RocksDisk implements Disk {
         closed.thenRun(eraser::failAll);
         this.scrubber = new Scrubber(database);
         this.calmFlush = new CalmFlush(database);
+        this.warmFlush = new WarmFlush(database);
         this.watch = new FileWatch(database, writer);
         writer.start();
     }
@@ -63,11 +70,14 @@ final class RocksDisk implements Disk {
     @Override
     public CompletableFuture<List<Optional<byte[]>>> get(Column column, List<byte[]> keys) {
         List<Optional<byte[]>> values = new ArrayList<>(keys.size());
+        List<RecentValues.Entry> entries = new ArrayList<>();
         boolean isAnswered;
+        if (column == Column.ROWS && keys.size() <= MOST_KEYS_ON_THE_LOOP) {
+            keys.forEach(key -> entries.add(recent.lookUp(key)));
+        }
         try {
             isAnswered = keys.size() <= MOST_KEYS_ON_THE_LOOP
-                    && database.use(rocks -> getFromMemory(rocks, column, keys, values)
-                            && writer.whenCounted(rocks) == SyncWriter.COUNTED);
+                    && database.use(rocks -> getFromMemory(rocks, column, keys, entries, values));
         } catch (DiskFailure failure) {
             return CompletableFuture.failedFuture(failure);
         }
@@ -75,18 +85,39 @@ final class RocksDisk implements Disk {
             activity.lookedUp(keys.size(), isAnswered);
         }
         if (isAnswered) {
-            return CompletableFuture.completedFuture(values);
+            return CompletableFuture.completedFuture(remember(entries, values));
         }
         List<byte[]> wanted = List.copyOf(keys);
-        return threads.read(wanted.size(), () -> getFromFiles(column, wanted));
+        return threads.read(wanted.size(), () -> remember(entries, getFromFiles(column, wanted)));
     }
 
-    /** False if any is not there, or a write has come between two of them, of which they might show only a part. */
-    private boolean getFromMemory(RocksDB rocks, Column column, List<byte[]> keys, List<Optional<byte[]>> values) {
+    private List<Optional<byte[]>> remember(List<RecentValues.Entry> entries, List<Optional<byte[]>> values) {
+        int found = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            entries.get(i).fill(values.get(i));
+            found += values.get(i).isPresent() ? 1 : 0;
+        }
+        warmFlush.countFound(found);
+        return values;
+    }
+
+    /** False if any is not there, or a write is not counted yet, or has come between two of them, which might show only a part. */
+    private boolean getFromMemory(
+            RocksDB rocks,
+            Column column,
+            List<byte[]> keys,
+            List<RecentValues.Entry> entries,
+            List<Optional<byte[]>> values) {
         long sequence = keys.size() > 1 ? rocks.getLatestSequenceNumber() : 0;
+        int asked = 0;
         org.rocksdb.Holder<byte[]> found = new org.rocksdb.Holder<>();
-        for (byte[] key : keys) {
-            if (!rocks.keyMayExist(database.handle(column), key, found)) {
+        for (int i = 0; i < keys.size(); i++) {
+            if (!entries.isEmpty() && entries.get(i).isKnown()) {
+                values.add(entries.get(i).value());
+                continue;
+            }
+            asked++;
+            if (!rocks.keyMayExist(database.handle(column), keys.get(i), found)) {
                 values.add(Optional.empty());
             } else if (found.getValue() != null && found.getValue().length > 0) {
                 values.add(Optional.of(found.getValue()));
@@ -95,7 +126,8 @@ final class RocksDisk implements Disk {
                 return false;
             }
         }
-        return keys.size() <= 1 || sequence == rocks.getLatestSequenceNumber();
+        return (asked <= 1 || sequence == rocks.getLatestSequenceNumber())
+                && (asked == 0 || writer.whenCounted(rocks) == SyncWriter.COUNTED);
     }
 
     /** Not by {@code multiGetAsList}, which takes a damaged block for a missing key. */
@@ -109,14 +141,17 @@ final class RocksDisk implements Disk {
     public CompletableFuture<Void> write(DiskBatch batch) {
         List<DiskBatch.Change> changes = List.copyOf(batch.changes());
         long bytes = 0;
-        boolean hasRows = false;
+        int rows = 0;
         for (DiskBatch.Change change : changes) {
             if (change instanceof DiskBatch.Put put) {
                 bytes += put.key().length + put.value().length;
-                hasRows |= put.column() == Column.ROWS;
+                rows += hasTables && put.column() == Column.ROWS ? 1 : 0;
             }
         }
-        return threads.onLoop(writer.write(out -> addAll(changes, out), bytes, hasTables && hasRows));
+        warmFlush.countWritten(rows);
+        Runnable end = recent.beginWrite(changes);
+        return threads.onLoop(writer.write(out -> addAll(changes, out), bytes, rows > 0))
+                .thenRun(end);
     }
 
     private void addAll(List<DiskBatch.Change> changes, WriteBatch out) throws RocksDBException {
@@ -154,7 +189,8 @@ final class RocksDisk implements Disk {
 
     @Override
     public CompletableFuture<Void> ingest(List<StagedFile> files) {
-        return threads.onLoop(staging.ingest(files));
+        Runnable end = recent.beginWideChange();
+        return threads.onLoop(staging.ingest(files)).thenRun(end);
     }
 
     @Override
@@ -249,6 +285,14 @@ final class RocksDisk implements Disk {
 
     SmallFiles smallFiles() {
         return smallFiles;
+    }
+
+    RecentValues recent() {
+        return recent;
+    }
+
+    WarmFlush warmFlush() {
+        return warmFlush;
     }
 
     CalmFlush calmFlush() {

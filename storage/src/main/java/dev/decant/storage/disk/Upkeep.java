@@ -117,6 +117,10 @@ final class Upkeep implements AutoCloseable {
     }
 
     private void flushIfCalm() {
+        forEachDisk(disk -> {
+            disk.recent().clear();
+            disk.warmFlush().look();
+        });
         if (!budget.isHeld()) {
             forEachDisk(disk -> disk.calmFlush().look());
         }

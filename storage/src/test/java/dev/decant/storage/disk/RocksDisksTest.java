@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -521,6 +522,51 @@ class RocksDisksTest {
             files.add(property(disk, "rocksdb.num-files-at-level0"));
         }
         assertThat(files).containsExactly(0L, 0L, 0L, 1L);
+    }
+
+    @Test
+    void aFlushLeavesItsRowsInMemoryOnlyWhileRowsAreBeingRead() throws IOException {
+        try (Machine roomy = new Machine(folder.resolve("roomy"), 256 << 20)) {
+            RocksDisk disk = roomy.open();
+            List<Boolean> wereKept = new ArrayList<>();
+            for (int read : List.of(0, 200, 0)) {
+                List<Disk.Entry> entries = Rows.entries("a" + wereKept.size(), WarmFlush.FEWEST_ROWS);
+                List<byte[]> keys = entries.stream().map(Disk.Entry::key).toList();
+                await(disk.write(Rows.putAll(entries)));
+                await(disk.get(Column.ROWS, keys.subList(0, read)));
+                disk.warmFlush().look();
+                disk.database().flush();
+                org.rocksdb.Holder<byte[]> found = new org.rocksdb.Holder<>();
+                disk.database()
+                        .run(rocks -> rocks.keyMayExist(disk.database().handle(Column.ROWS), keys.get(500), found));
+                wereKept.add(Arrays.equals(found.getValue(), entries.get(500).value()));
+            }
+            assertThat(wereKept).containsExactly(false, true, false);
+            assertThat(property(disk, "rocksdb.block-cache-capacity")).isEqualTo(256 << 20);
+        }
+    }
+
+    @Test
+    void aKeyThatWasJustLookedUpShowsEachKindOfChange() throws IOException {
+        try (Machine own = new Machine(folder.resolve("own"), 64 << 20)) {
+            RocksDisk disk = own.open();
+            byte[] key = Rows.bytes("k");
+            List<String> seen = new ArrayList<>();
+            Runnable look = () -> seen.add(await(disk.get(Column.ROWS, List.of(key)))
+                    .get(0)
+                    .map(Rows::text)
+                    .orElse("none"));
+            look.run();
+            await(disk.write(Rows.put("k", "put")));
+            look.run();
+            await(disk.write(new DiskBatch().delete(Column.ROWS, key)));
+            look.run();
+            await(disk.ingest(List.of(disk.stage(List.of(new Disk.Entry(key, Rows.bytes("ingested")))))));
+            look.run();
+            await(disk.write(new DiskBatch().deleteRange(Column.ROWS, Rows.FIRST, Rows.LAST)));
+            look.run();
+            assertThat(seen).containsExactly("none", "put", "none", "ingested", "none");
+        }
     }
 
     @Test
