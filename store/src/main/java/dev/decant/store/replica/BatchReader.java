@@ -30,6 +30,7 @@ final class BatchReader {
     private final Set<Shard> seals = new LinkedHashSet<>();
     private final List<LogChunk> echoes = new ArrayList<>();
     private long room;
+    private int entriesLeft = Integer.MAX_VALUE;
     private long position;
     private boolean isCut;
 
@@ -39,6 +40,12 @@ final class BatchReader {
         this.since = since;
         this.withRows = withRows;
         this.room = pageBytes;
+    }
+
+    /** See {@link PeerCalls.Pull}. */
+    BatchReader upTo(int mostEntries) {
+        entriesLeft = mostEntries > 0 ? mostEntries : Integer.MAX_VALUE;
+        return this;
     }
 
     Batch read() {
@@ -111,7 +118,7 @@ final class BatchReader {
     }
 
     private boolean hasRoom() {
-        isCut = room <= 0;
+        isCut = room <= 0 || entriesLeft <= 0;
         return !isCut;
     }
 
@@ -119,6 +126,7 @@ final class BatchReader {
         Gathered into =
                 gathered.computeIfAbsent(source, it -> new Gathered(new LinkedHashMap<>(), new LinkedHashMap<>()));
         room -= Rows.weight(head.key());
+        entriesLeft--;
         if (!withRows.equals(Optional.of(source.origin))) {
             // The logs are not read in the order in which they were written, so a key's later entry may be the older.
             List<RowHead> heads = into.heads.computeIfAbsent(head.key(), key -> new ArrayList<>(1));

@@ -60,7 +60,7 @@ final class ClientCalls {
 
     private CompletableFuture<Call.Nothing> write(ReplicaCalls.Write write) {
         if (write.original()) {
-            core.queue().noteClient();
+            core.queue().noteClient(write.rows().size());
         }
         Shard shard = write.shard();
         List<Row> rows = write.rows();
@@ -81,7 +81,7 @@ final class ClientCalls {
     }
 
     private CompletableFuture<Found> read(ReplicaCalls.Read read) {
-        core.queue().noteClient();
+        core.queue().noteClient(read.keys().size());
         requireFilled(core.state().shard(read.shard()));
         List<Place> places = new ArrayList<>(read.keys().size());
         for (Key key : read.keys()

@@ -81,13 +81,33 @@ final class Intake {
     /** Done once every entry's row is stored and logged here, or its shard is sealed. */
     CompletableFuture<Void> obtain(List<Entry> entries) {
         // Each slice is sifted just before its fetch, as another stream may have brought its rows by then.
-        int atOnce = core.isFar(sender.from().site()) ? 4 : 2;
+        boolean isFar = core.isFar(sender.from().site());
+        BacklogPace pace = core.queue().paceOf(sender.from().site());
+        int[] next = {0};
+        boolean[] hasFailed = {false};
         return Async.forEach(
                 slices(entries),
-                atOnce,
-                slice -> sift(slice)
-                        .thenCompose(sifted ->
-                                CompletableFuture.allOf(store(sifted.unlogged, List.of()), fetch(sifted.lacking))));
+                isFar ? 4 : 2,
+                lane -> Async.repeatWhile(() -> next[0] < entries.size() && !hasFailed[0], () -> {
+                            int from = next[0];
+                            next[0] = Math.min(
+                                    entries.size(),
+                                    from
+                                            + (pace.mostEntries() > 0
+                                                    ? pace.mostEntries()
+                                                    : core.limits().keysAtOnce()));
+                            return sift(entries.subList(from, next[0]))
+                                    .thenCompose(sifted -> CompletableFuture.allOf(
+                                                    store(sifted.unlogged, List.of()), fetch(sifted.lacking))
+                                            .thenCompose(stored -> {
+                                                if (!isFar || sifted.lacking.isEmpty() || next[0] == entries.size()) {
+                                                    return Async.done();
+                                                }
+                                                pace.arrived(true);
+                                                return pace.credit();
+                                            }));
+                        })
+                        .whenComplete((done, failure) -> hasFailed[0] |= failure != null));
     }
 
     /** Whether this replica seems to lack them or not. */

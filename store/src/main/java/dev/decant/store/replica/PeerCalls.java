@@ -56,6 +56,7 @@ final class PeerCalls {
      * @param silence after this long without a batch it sends an empty one
      * @param bare whether to leave out all documents
      * @param lazy whether all that is likely to have come by another way, and that no barrier waits for, may wait out the silence
+     * @param mostEntries a batch ends after so many, unless that is 0
      */
     record Pull(
             @Tag(1) long stream,
@@ -63,7 +64,8 @@ final class PeerCalls {
             @Tag(3) Duration gather,
             @Tag(4) Duration silence,
             @Tag(5) boolean bare,
-            @Tag(6) boolean lazy) {}
+            @Tag(6) boolean lazy,
+            @Tag(70) int mostEntries) {}
 
     /**
      * @param number of the batch in its stream, from 0

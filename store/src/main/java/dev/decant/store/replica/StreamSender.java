@@ -43,7 +43,7 @@ final class StreamSender {
 
     void serve(Handlers handlers) {
         handlers.on(PeerCalls.PULL, this::pull);
-        handlers.on(PeerCalls.CATCH_UP, (site, has) -> read(has.vector(), site, false));
+        handlers.on(PeerCalls.CATCH_UP, (site, has) -> read(has.vector(), site, false, 0));
     }
 
     private CompletableFuture<Pulled> pull(String site, Pull pull) {
@@ -95,14 +95,14 @@ final class StreamSender {
         List.copyOf(cursors.values()).forEach(it -> it.end(GuardedDisk.closed()));
     }
 
-    private CompletableFuture<Batch> read(LogVector since, String site, boolean bare) {
-        return readPage(since, site, bare).thenApply(batch -> {
+    private CompletableFuture<Batch> read(LogVector since, String site, boolean bare, int mostEntries) {
+        return readPage(since, site, bare, mostEntries).thenApply(batch -> {
             core.requireMayTellSeals(site, !batch.seals().isEmpty());
             return batch;
         });
     }
 
-    private CompletableFuture<Batch> readPage(LogVector since, String site, boolean bare) {
+    private CompletableFuture<Batch> readPage(LogVector since, String site, boolean bare, int mostEntries) {
         ReplicaState state = core.state();
         LogVector vector = state.vector();
         if (since.covers(state.trimmed())
@@ -118,9 +118,13 @@ final class StreamSender {
         int pageBytes = core.limits().pageBytes();
         Optional<LogView> recent = core.queue().tail().viewFor(since, withRows);
         if (recent.isPresent()) {
-            return CompletableFuture.completedFuture(new BatchReader(recent.get(), since, withRows, pageBytes).read());
+            return CompletableFuture.completedFuture(new BatchReader(recent.get(), since, withRows, pageBytes)
+                    .upTo(mostEntries)
+                    .read());
         }
-        return core.read(snapshot -> new BatchReader(snapshot, since, withRows, pageBytes).read());
+        return core.read(snapshot -> new BatchReader(snapshot, since, withRows, pageBytes)
+                .upTo(mostEntries)
+                .read());
     }
 
     private final class Cursor {
@@ -201,7 +205,7 @@ final class StreamSender {
             isDue = false;
             isWanted = false;
             isReading = true;
-            read(sent, site, latest.bare()).whenComplete((batch, failure) -> {
+            read(sent, site, latest.bare(), latest.mostEntries()).whenComplete((batch, failure) -> {
                 isReading = false;
                 if (failure != null) {
                     end(Async.cause(failure));

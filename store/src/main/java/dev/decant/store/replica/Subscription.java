@@ -45,6 +45,7 @@ final class Subscription {
     private final Owner owner;
     private final String site;
     private final Supplier<List<Holder>> sources;
+    private final BacklogPace pace;
     private @Nullable Flow flow;
     private Optional<List<String>> senderHears = Optional.empty();
     private boolean flows = true;
@@ -61,6 +62,7 @@ final class Subscription {
         this.site = site;
         this.sources = sources;
         this.turn = core.self().seat();
+        this.pace = core.queue().paceOf(site);
     }
 
     /** True until it has failed or fallen silent, and again once a batch comes. */
@@ -136,6 +138,7 @@ final class Subscription {
         final Map<Long, Answer<Pulled>> early = new HashMap<>();
         CompletableFuture<Void> adopted = Async.done();
         CompletableFuture<Void> compared = Async.done();
+        CompletableFuture<Void> probed = Async.done();
         long expected;
         int credit;
         long heardAt = core.nanos();
@@ -167,8 +170,12 @@ final class Subscription {
                     heardAt = sentAt;
                 }
                 silence = spread(core.limits().streamSilence());
+                // A bare stream only stands by. After a cut, its first pages would have all of the backlog fetched
+                // twice more.
+                boolean isBare = owner.isBare(site);
+                int mostEntries = isBare ? core.queue().rowsInAStep() : pace.mostEntries();
                 PeerCalls.Pull pull = new PeerCalls.Pull(
-                        id, core.state().vector(), spread(leastGather()), silence, owner.isBare(site), owner.isLazy());
+                        id, core.state().vector(), spread(leastGather()), silence, isBare, owner.isLazy(), mostEntries);
                 pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail);
             }
         }
@@ -199,9 +206,17 @@ final class Subscription {
             // queue.
             boolean isBacklog =
                     answer.body().number() > 0 && answer.body().batch().cutAt().isPresent();
+            pace.arrived(isBacklog && core.isFar(site));
+            boolean wasLagging = isLagging();
             roundTripNanos = isBacklog && doubted != expected ? Math.min(roundTripNanos, trip) : trip;
             if (answer.body().number() < expected || early.put(answer.body().number(), answer) != null) {
                 throw new Unavailable(source + " has forgotten the stream");
+            }
+            if (isLagging() && !wasLagging) {
+                // A cut that has healed looks like a lag, whose credit would bring dozens of pages at once.
+                long began = core.nanos();
+                probed = Async.bestEffort(
+                        probe().thenRun(() -> roundTripNanos = Math.min(roundTripNanos, core.nanos() - began)));
             }
             for (Answer<Pulled> next = early.remove(expected);
                     next != null && !isOver();
@@ -233,10 +248,13 @@ final class Subscription {
             isUseless = heardAt - usefulAt > silence.toNanos();
             adopted.thenRun(this::applied).exceptionally(this::fail);
             // A stream that stood still during a comparison would find the log trimmed again, and need the next.
-            (compared.isDone() || applying > MOST_UNADOPTED ? adopted : batch.stored()).thenRun(() -> {
-                credit--;
-                grantCredit();
-            });
+            (compared.isDone() || applying > MOST_UNADOPTED ? adopted : batch.stored())
+                    .thenCompose(done -> probed)
+                    .thenCompose(done -> pace.credit())
+                    .thenRun(() -> {
+                        credit--;
+                        grantCredit();
+                    });
             owner.heard(answer);
             Optional<List<String>> before = senderHears;
             senderHears = Optional.of(answer.body().standing().hears());
@@ -259,6 +277,17 @@ final class Subscription {
             }
         }
 
+        boolean isLagging() {
+            return core.isFar(site)
+                    && roundTripNanos > 2 * core.limits().probeEvery().toNanos();
+        }
+
+        CompletableFuture<Void> probe() {
+            return core.peers()
+                    .call(source, PeerCalls.PING, Call.NOTHING, core.limits().probeEvery())
+                    .thenRun(this::probeWasQuick);
+        }
+
         void watch() {
             if (isOver()) {
                 return;
@@ -273,15 +302,9 @@ final class Subscription {
                 // This replica's disk may have stalled, which must not keep other sites' writes from its neighbours.
                 setFlows(false);
             }
-            if (core.isFar(site) && roundTripNanos > 2 * slack) {
+            if (isLagging()) {
                 // If the lag has ended, the batches that are still on their slow way must not hold up the later ones.
-                core.peers()
-                        .call(
-                                source,
-                                PeerCalls.PING,
-                                Call.NOTHING,
-                                core.limits().probeEvery())
-                        .thenRun(this::probeWasQuick);
+                probe();
             }
             core.within(Duration.ofNanos(left <= 0 ? usual : Math.min(left, usual)), this::watch);
         }

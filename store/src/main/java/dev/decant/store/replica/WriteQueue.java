@@ -62,6 +62,7 @@ final class WriteQueue {
 
     private static final long MOST_KEPT_BYTES = 512 << 20;
     private static final int KEPT_SHARE = 50;
+    private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** Beside clients, streams go in steps of this part of a page. A whole one would hold up the loop, and a sync, for too long. */
     private static final int STEPS_IN_A_PAGE = 8;
@@ -78,8 +79,12 @@ final class WriteQueue {
     private final Map<Long, CompletableFuture<?>> unfinished = new LinkedHashMap<>();
     private final Queue<Supplier<CompletableFuture<?>>> betweenSyncs = new ArrayDeque<>();
     private final List<Consumer<Commit>> listeners = new ArrayList<>();
+    private final Map<String, BacklogPace> paces = new LinkedHashMap<>();
     private long tracked;
     private long clientsUntil;
+    private long countedSince;
+    private long keysCounted;
+    private long keysASecond;
     private boolean isBusy;
     private boolean isPumping;
     private boolean isPassengerTimed;
@@ -94,6 +99,7 @@ final class WriteQueue {
         this.pending = pending;
         this.tail = new LogTail(state, context.limits());
         this.clientsUntil = context.ports().loop().nanos();
+        this.countedSince = clientsUntil;
     }
 
     LogTail tail() {
@@ -101,11 +107,23 @@ final class WriteQueue {
     }
 
     /** A client has read or written a table's rows. */
-    void noteClient() {
+    void noteClient(int keys) {
         if (!Group.isCatalog(state.group())) {
-            clientsUntil = context.ports().loop().nanos()
-                    + context.limits().probeEvery().toNanos();
+            long now = context.ports().loop().nanos();
+            clientsUntil = now + context.limits().probeEvery().toNanos();
+            keysCounted += keys;
+            if (now - countedSince >= SECOND_NANOS) {
+                keysASecond = keysCounted * SECOND_NANOS / (now - countedSince);
+                keysCounted = 0;
+                countedSince = now;
+            }
         }
+    }
+
+    BacklogPace paceOf(String site) {
+        return paces.computeIfAbsent(
+                site,
+                it -> new BacklogPace(context.ports().loop(), rowsInAStep(), () -> hasClients() ? keysASecond : 0));
     }
 
     private boolean hasClients() {
@@ -114,7 +132,11 @@ final class WriteQueue {
 
     /** How many rows one change of a stream should have at most. */
     int streamRowsAtOnce() {
-        return hasClients() ? Math.max(2, context.limits().keysAtOnce() / STEPS_IN_A_PAGE) : Integer.MAX_VALUE;
+        return hasClients() ? rowsInAStep() : Integer.MAX_VALUE;
+    }
+
+    int rowsInAStep() {
+        return Math.max(2, context.limits().keysAtOnce() / STEPS_IN_A_PAGE);
     }
 
     void afterEachSync(Consumer<Commit> listener) {

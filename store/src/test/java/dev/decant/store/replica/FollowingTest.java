@@ -82,6 +82,26 @@ class FollowingTest {
     }
 
     @Test
+    void batchesOfFewEntriesTogetherHaveTheWholeLog() {
+        group = new TestGroup(1, 1, 1, StoreLimits.STANDARD);
+        List<Row> rows = group.rows("k", 25, 10);
+        group.loop.await(group.write("site0", rows));
+        Snapshot snapshot = (Snapshot) group.loop.await(group.node(0).run().snapshot());
+        List<Row> sent = new ArrayList<>();
+        List<Integer> sums = new ArrayList<>();
+        for (LogVector since = LogVector.EMPTY; !since.covers(snapshot.vector()); ) {
+            PeerCalls.Batch batch = new BatchReader(snapshot, since, Optional.of(Origin.ORIGINAL), 1 << 20)
+                    .upTo(10)
+                    .read();
+            batch.changes().forEach(it -> sent.addAll(it.rows()));
+            sums.add(sent.size());
+            since = batch.reaches();
+        }
+        assertThat(sums).containsExactly(10, 20, 25);
+        assertThat(sent).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
     void theLogsTailInMemoryGivesTheBatchesThatTheDiskGives() {
         group = new TestGroup(1, 1, 1, new TinyLimits(1 << 20));
         Random random = group.loop.random;

@@ -31,6 +31,11 @@ public final class TestLoop {
         tasks.add(new Task(now + delay.toNanos(), count++, work));
     }
 
+    /** As if a task took so long. */
+    void stall(Duration time) {
+        now += time.toNanos();
+    }
+
     /** Under a millisecond. */
     Duration moment() {
         return Duration.ofNanos(random.nextInt(1_000_000));
@@ -49,7 +54,7 @@ public final class TestLoop {
                 throw new AssertionError("not so within " + most);
             }
             Task task = tasks.remove();
-            now = task.at;
+            now = Math.max(now, task.at);
             task.work.run();
         }
     }
