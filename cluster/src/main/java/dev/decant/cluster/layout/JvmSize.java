@@ -12,6 +12,11 @@ import java.util.List;
  *     compiling and collecting in the background costs more than it gives. Journal 0021
  */
 public record JvmSize(int heapMiB, int cores, boolean frugal) {
+    /** A request wakes a loop whose pages the processor has mostly forgotten. Journal 2300. */
+    private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
+    /** A node with a smaller heap does without them, as they cost it some 20 MB. */
+    private static final int LARGE_HEAP_MIB = 4096;
+
     private static final List<String> FRUGAL = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
     /** What outlives one collection is mostly in a cache, and would else be copied in fourteen more pauses. */
     private static final List<String> LOW_PAUSE =
@@ -24,7 +29,11 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
     }
 
     public List<String> options() {
-        return options(frugal ? heapMiB / 2 : heapMiB);
+        List<String> options = options(frugal ? heapMiB / 2 : heapMiB);
+        if (!frugal) {
+            options.add(HUGE_PAGES);
+        }
+        return options;
     }
 
     /**
@@ -36,6 +45,9 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
         options.addAll(List.of("-XX:MinHeapFreeRatio=85", "-XX:MaxHeapFreeRatio=100"));
         // An idle node asks for a collection, to give its heap back.
         options.add("-XX:+ExplicitGCInvokesConcurrent");
+        if (heapMiB >= LARGE_HEAP_MIB) {
+            options.add(HUGE_PAGES);
+        }
         return options;
     }
 
