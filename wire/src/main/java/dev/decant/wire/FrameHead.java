@@ -16,6 +16,8 @@ import java.util.zip.CRC32C;
 record FrameHead(Kind kind, long id, int sentBytes, int plainBytes, int checksum) {
     static final int BYTES = 25;
 
+    private static final Kind[] KINDS = Kind.values();
+
     enum Kind implements Coded {
         /** A caller's first frame: see {@link Hello}. */
         HELLO(1),
@@ -50,7 +52,7 @@ record FrameHead(Kind kind, long id, int sentBytes, int plainBytes, int checksum
         if (in.getInt(BYTES - Integer.BYTES) != checksum(bytes, BYTES - Integer.BYTES)) {
             throw new IllegalArgumentException("a frame is damaged, or only one end uses TLS");
         }
-        return new FrameHead(Coded.of(Kind.class, in.get()), in.getLong(), in.getInt(), in.getInt(), in.getInt());
+        return new FrameHead(Coded.among(KINDS, in.get()), in.getLong(), in.getInt(), in.getInt(), in.getInt());
     }
 
     byte[] encode() {

@@ -5,6 +5,7 @@ import dev.decant.protocol.port.Unavailable;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.regex.Pattern;
 
 /**
  * Which table a request means: whichever has the name when it arrives, or one incarnation of that name and no other.
@@ -14,6 +15,7 @@ import java.util.OptionalInt;
  */
 public record TableRef(String name, OptionalInt incarnation) {
     private static final HexFormat HEX = HexFormat.of();
+    private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
 
     public static TableRef named(String name) {
         return new TableRef(name, OptionalInt.empty());
@@ -28,7 +30,7 @@ public record TableRef(String name, OptionalInt incarnation) {
         if (id.isEmpty()) {
             return named(name);
         }
-        if (!id.get().matches(hashOf(name) + "[0-9a-f]{8}")) {
+        if (!id.get().startsWith(hashOf(name)) || !ID.matcher(id.get()).matches()) {
             throw new IllegalArgumentException("give the id just as a table named " + name + " shows it");
         }
         return of(name, HexFormat.fromHexDigits(id.get(), 8, 16));

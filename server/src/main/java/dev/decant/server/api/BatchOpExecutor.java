@@ -188,8 +188,8 @@ final class BatchOpExecutor {
                     latest.set(reservation.version().micros());
                     return writes.sign(reservation);
                 })
-                .thenApply(text ->
-                        new Result(200, json -> json.add("\"reservation\":").addText(text)));
+                .thenApply(text -> new Result(
+                        200, json -> json.add("\"reservation\":\"").add(text).add("\"")));
     }
 
     private AtomicLong latestMicrosOf(BatchOp op) {

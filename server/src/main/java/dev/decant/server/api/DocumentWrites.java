@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
     private static final int FIELD_BYTES = 21;
     private static final int SIGNATURE_BYTES = 15;
     private static final int RANDOM_BITS = 40;
-    private static final Pattern FORM = Pattern.compile("[A-Za-z0-9_-]{" + CHARACTERS + "}");
+
     private static final String HMAC = "HmacSHA256";
 
     private record Keyed(byte[] secret, Mac mac) {}
@@ -161,10 +160,7 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
     }
 
     private CompletableFuture<Opened> open(String text, TableRef table, Key key, WriteRequest request) {
-        if (!FORM.matcher(text).matches()) {
-            throw notReserved();
-        }
-        byte[] bytes = Base64.getUrlDecoder().decode(text);
+        byte[] bytes = bytesOf(text);
         return secrets.known()
                 .thenCompose(
                         known -> signer(known, bytes, table, key).isPresent() ? completedFuture(known) : secrets.read())
@@ -187,6 +183,18 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
                             new Reservation(TableRef.of(table.name(), incarnation), key, Version.ofWrite(micros, tag)),
                             new RequestId(own >>> RANDOM_BITS, micros, own, tag));
                 });
+    }
+
+    private static byte[] bytesOf(String text) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(text);
+            if (text.length() == CHARACTERS && bytes.length == FIELD_BYTES + SIGNATURE_BYTES) {
+                return bytes;
+            }
+        } catch (IllegalArgumentException notBase64) {
+            // It is refused as any other that no server gave.
+        }
+        throw notReserved();
     }
 
     private static Optional<byte[]> signer(List<byte[]> secrets, byte[] text, TableRef table, Key key) {

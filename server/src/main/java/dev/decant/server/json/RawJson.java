@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -28,6 +29,7 @@ public record RawJson(byte[] source, int from, int to) {
     private static final int DEEPEST = (1 << 19) + 3;
 
     private static final int SHORT_BYTES = 16 << 10;
+    private static final long HIGH_BITS = 0x8080808080808080L;
     private static final JsonFactory PARSERS = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -98,13 +100,25 @@ public record RawJson(byte[] source, int from, int to) {
     }
 
     public boolean isUtf8() {
-        return ByteBufUtil.isText(Unpooled.wrappedBuffer(source, from, length()), UTF_8);
+        ByteBuffer words = ByteBuffer.wrap(source);
+        int at = from;
+        while (to - at >= Long.BYTES && (words.getLong(at) & HIGH_BITS) == 0) {
+            at += Long.BYTES;
+        }
+        while (at < to && source[at] >= 0) {
+            at++;
+        }
+        return at == to || ByteBufUtil.isText(Unpooled.wrappedBuffer(source, at, to - at), UTF_8);
     }
 
     /** Nothing unless it is a string in UTF-8. Its escapes may still spell half of a surrogate pair. */
     public Optional<String> text() {
         if (source[from] != '"' || !isUtf8()) {
             return Optional.empty();
+        }
+        String inside = new String(source, from + 1, length() - 2, UTF_8);
+        if (inside.indexOf('\\') < 0) {
+            return Optional.of(inside);
         }
         try (JsonParser parser = PARSERS.createParser(new String(source, from, length(), UTF_8))) {
             return Optional.ofNullable(parser.nextTextValue());

@@ -1,12 +1,38 @@
 package dev.decant.store.format;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** A growing array, in which a length can be put before bytes that are already written. */
 final class ByteSink {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int MOST_KEPT_BYTES = 512 << 10;
+    private static final ThreadLocal<ByteSink> KEPT = ThreadLocal.withInitial(ByteSink::new);
+
     private byte[] bytes = new byte[256];
     private int size;
+    private boolean isLent;
+
+    /** What the writer writes. A thread uses one array again and again, since growing a new one writes each byte about four times. */
+    static byte[] gather(Consumer<ByteSink> writer) {
+        ByteSink kept = KEPT.get();
+        ByteSink out = kept.isLent ? new ByteSink() : kept;
+        byte[] first = out.bytes;
+        out.isLent = true;
+        try {
+            writer.accept(out);
+            return out.toArray();
+        } finally {
+            out.isLent = false;
+            out.size = 0;
+            if (out.bytes.length > MOST_KEPT_BYTES) {
+                out.bytes = first;
+            }
+        }
+    }
 
     void varint(long value) {
         reserve(10);
@@ -15,7 +41,7 @@ final class ByteSink {
 
     void fixed(long value) {
         reserve(Long.BYTES);
-        ByteBuffer.wrap(bytes).putLong(size, value);
+        LONGS.set(bytes, size, value);
         size += Long.BYTES;
     }
 

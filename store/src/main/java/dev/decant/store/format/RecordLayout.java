@@ -8,8 +8,10 @@ import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The tagged fields of one record class, found once by reflection. */
@@ -17,6 +19,7 @@ final class RecordLayout {
     private static final int NUMBER = 0;
     private static final int DELIMITED = 2;
     private static final int MOST_REMEMBERED_BYTES = 256;
+    private static final Object[] NO_ARGUMENTS = {};
     private static final ClassValue<RecordLayout> LAYOUTS = new ClassValue<>() {
         @Override
         protected RecordLayout computeValue(Class<?> type) {
@@ -32,7 +35,7 @@ final class RecordLayout {
 
     private final String name;
     private final Constructor<?> constructor;
-    private final List<Field> fields = new ArrayList<>();
+    private final Field[] fields;
     private final @Nullable Spellings spellings;
 
     static RecordLayout of(Class<?> type) {
@@ -43,9 +46,12 @@ final class RecordLayout {
         name = type.getSimpleName();
         spellings = type.isAnnotationPresent(Recurring.class) ? new Spellings() : null;
         RecordComponent[] components = type.getRecordComponents();
-        for (RecordComponent component : components) {
+        fields = new Field[components.length];
+        Set<Integer> tags = new HashSet<>();
+        for (int i = 0; i < components.length; i++) {
+            RecordComponent component = components[i];
             Tag tag = component.getAnnotation(Tag.class);
-            if (tag == null || tag.value() < 1 || find(tag.value()) != null) {
+            if (tag == null || tag.value() < 1 || !tags.add(tag.value())) {
                 throw new IllegalStateException(name + "." + component.getName() + " needs a @Tag of its own");
             }
             boolean isList = component.getType() == List.class;
@@ -55,7 +61,7 @@ final class RecordLayout {
                     : component.getType();
             Method getter = component.getAccessor();
             getter.setAccessible(true);
-            fields.add(new Field(fields.size(), tag.value(), getter, isList, isOptional, ValueCodec.of(element)));
+            fields[i] = new Field(i, tag.value(), getter, isList, isOptional, ValueCodec.of(element));
         }
         try {
             constructor = type.getDeclaredConstructor(
@@ -75,16 +81,14 @@ final class RecordLayout {
     }
 
     private byte[] spell(Object record) {
-        ByteSink out = new ByteSink();
-        writeFields(out, record);
-        return out.toArray();
+        return ByteSink.gather(out -> writeFields(out, record));
     }
 
     private void writeFields(ByteSink out, Object record) {
         for (Field field : fields) {
             Object value;
             try {
-                value = field.getter.invoke(record);
+                value = field.getter.invoke(record, NO_ARGUMENTS);
             } catch (ReflectiveOperationException e) {
                 throw new IllegalStateException("cannot read a field of " + name, e);
             }
@@ -118,7 +122,7 @@ final class RecordLayout {
     }
 
     private Object readFields(ByteBuffer in) {
-        Object[] values = new Object[fields.size()];
+        Object[] values = new Object[fields.length];
         while (in.hasRemaining()) {
             long prefix = ValueCodec.varint(in);
             Field field = find(prefix >>> 3);

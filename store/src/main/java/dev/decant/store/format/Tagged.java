@@ -16,19 +16,17 @@ public final class Tagged {
     private Tagged() {}
 
     public static byte[] encode(Record value) {
-        ByteSink out = new ByteSink();
-        RecordLayout.of(value.getClass()).write(out, value);
-        return out.toArray();
+        return ByteSink.gather(out -> RecordLayout.of(value.getClass()).write(out, value));
     }
 
     /** A head behind its length, and then a body, whose type the head tells. */
     public static byte[] encode(Record head, Record body) {
-        ByteSink out = new ByteSink();
-        int start = out.begin();
-        RecordLayout.of(head.getClass()).write(out, head);
-        out.end(start);
-        RecordLayout.of(body.getClass()).write(out, body);
-        return out.toArray();
+        return ByteSink.gather(out -> {
+            int start = out.begin();
+            RecordLayout.of(head.getClass()).write(out, head);
+            out.end(start);
+            RecordLayout.of(body.getClass()).write(out, body);
+        });
     }
 
     /** Fails with {@link Unavailable} on bytes that it cannot read: nothing may be believed of them. */

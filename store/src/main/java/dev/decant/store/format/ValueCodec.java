@@ -10,9 +10,10 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Version;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,8 @@ record ValueCodec(
         } else if (type == Duration.class) {
             return number(Duration.ZERO, it -> ((Duration) it).toNanos(), Duration::ofNanos);
         } else if (type.isEnum() && Coded.class.isAssignableFrom(type)) {
-            return number(null, it -> (long) ((Coded) it).code(), code -> constant(type, code));
+            Coded[] constants = (Coded[]) type.getEnumConstants();
+            return number(null, it -> (long) ((Coded) it).code(), code -> Coded.among(constants, code));
         } else if (type == String.class) {
             return new ValueCodec(false, "", (out, it) -> out.raw(((String) it).getBytes(UTF_8)), ValueCodec::text);
         } else if (type == byte[].class) {
@@ -61,22 +63,14 @@ record ValueCodec(
         throw new IllegalStateException(type + " has no tagged encoding");
     }
 
-    private static ValueCodec number(
-            @Nullable Object absent, Function<Object, Long> write, Function<Long, Object> read) {
-        return new ValueCodec(true, absent, (out, it) -> out.varint(write.apply(it)), in -> read.apply(varint(in)));
+    private static ValueCodec number(@Nullable Object absent, ToLongFunction<Object> write, LongFunction<Object> read) {
+        return new ValueCodec(
+                true, absent, (out, it) -> out.varint(write.applyAsLong(it)), in -> read.apply(varint(in)));
     }
 
     private static <T> ValueCodec packed(
             Class<T> type, BiConsumer<ByteSink, T> write, Function<ByteBuffer, Object> read) {
         return new ValueCodec(false, null, (out, it) -> write.accept(out, type.cast(it)), read);
-    }
-
-    private static Object constant(Class<?> type, long code) {
-        return Arrays.stream(type.getEnumConstants())
-                .filter(it -> ((Coded) it).code() == code)
-                .findFirst()
-                .orElseThrow(
-                        () -> new IllegalArgumentException("no " + type.getSimpleName() + " has the code " + code));
     }
 
     static long varint(ByteBuffer in) {
