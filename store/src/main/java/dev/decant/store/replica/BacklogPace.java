@@ -40,7 +40,7 @@ final class BacklogPace {
 
     /** @param isBacklog whether the sender had more than this batch could take */
     void arrived(boolean isBacklog) {
-        if (!isBacklog || clientsKeysASecond.getAsLong() < FEWEST_KEYS_A_SECOND) {
+        if (!isBacklog || !hasClients()) {
             lateNanos = 0;
             return;
         }
@@ -54,6 +54,15 @@ final class BacklogPace {
     /** See {@link PeerCalls.Pull}. */
     int mostEntries() {
         return lateNanos > ON_TIME.toNanos() ? smallBatch : 0;
+    }
+
+    /** A bare stream only stands by. After a cut, whole pages of it would have all of the backlog fetched twice more. */
+    int mostBareEntries() {
+        return hasClients() ? smallBatch : 0;
+    }
+
+    private boolean hasClients() {
+        return clientsKeysASecond.getAsLong() >= FEWEST_KEYS_A_SECOND;
     }
 
     /** Done when the credit for one more batch may be granted. */

@@ -170,10 +170,8 @@ final class Subscription {
                     heardAt = sentAt;
                 }
                 silence = spread(core.limits().streamSilence());
-                // A bare stream only stands by. After a cut, its first pages would have all of the backlog fetched
-                // twice more.
                 boolean isBare = owner.isBare(site);
-                int mostEntries = isBare ? core.queue().rowsInAStep() : pace.mostEntries();
+                int mostEntries = isBare ? pace.mostBareEntries() : pace.mostEntries();
                 PeerCalls.Pull pull = new PeerCalls.Pull(
                         id, core.state().vector(), spread(leastGather()), silence, isBare, owner.isLazy(), mostEntries);
                 pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail);
@@ -207,16 +205,15 @@ final class Subscription {
             boolean isBacklog =
                     answer.body().number() > 0 && answer.body().batch().cutAt().isPresent();
             pace.arrived(isBacklog && core.isFar(site));
-            boolean wasLagging = isLagging();
+            long tripBefore = roundTripNanos;
+
             roundTripNanos = isBacklog && doubted != expected ? Math.min(roundTripNanos, trip) : trip;
             if (answer.body().number() < expected || early.put(answer.body().number(), answer) != null) {
                 throw new Unavailable(source + " has forgotten the stream");
             }
-            if (isLagging() && !wasLagging) {
+            if (isLagging() && isLong(roundTripNanos) && !isLong(tripBefore)) {
                 // A cut that has healed looks like a lag, whose credit would bring dozens of pages at once.
-                long began = core.nanos();
-                probed = Async.bestEffort(
-                        probe().thenRun(() -> roundTripNanos = Math.min(roundTripNanos, core.nanos() - began)));
+                probed = Async.bestEffort(probe());
             }
             for (Answer<Pulled> next = early.remove(expected);
                     next != null && !isOver();
@@ -277,6 +274,10 @@ final class Subscription {
             }
         }
 
+        boolean isLong(long tripNanos) {
+            return tripNanos > PROBES_WAITED_OUT * core.limits().probeEvery().toNanos();
+        }
+
         boolean isLagging() {
             return core.isFar(site)
                     && roundTripNanos > 2 * core.limits().probeEvery().toNanos();
@@ -315,7 +316,7 @@ final class Subscription {
          */
         void probeWasQuick() {
             long slack = core.limits().probeEvery().toNanos();
-            if (roundTripNanos > PROBES_WAITED_OUT * slack) {
+            if (isLong(roundTripNanos)) {
                 beginAnew(source);
             } else if (!isOver()) {
                 roundTripNanos = Math.min(roundTripNanos, 2 * slack);

@@ -95,7 +95,9 @@ final class Courier {
 
     /** Clients' calls queue behind the parts that are on their way. A node with cores to spare has few clients, or a quick network. */
     private int nearPartsAtOnce() {
-        return (int) Math.max(1, Math.min(MOST_NEAR_PARTS_AT_ONCE, 2 * (bench.ports().workers().cores() - 1.5)));
+        return (int) Math.max(
+                1,
+                Math.min(MOST_NEAR_PARTS_AT_ONCE, 2 * (bench.ports().workers().cores() - 1.5)));
     }
 
     private CompletableFuture<Void> restBefore(byte[] part, Turn turn) {
