@@ -42,6 +42,7 @@ final class Database {
     private final DiskProfile profile;
     private final DBOptions options;
     private final Options rowOptions;
+    private final Options ownOptions;
     private final Options hotOptions;
     private final Options coldOptions;
     private final List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -58,6 +59,7 @@ final class Database {
         this.profile = profile;
         options = engine.databaseOptions().setCreateIfMissing(isNew).setCreateMissingColumnFamilies(isNew);
         rowOptions = new Options(options, engine.optionsOf(Column.ROWS, profile));
+        ownOptions = new Options(options, engine.ownOptions());
         hotOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.HOT));
         coldOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.COLD));
         // Only now, so that files which are built outside the database tell it nothing.
@@ -95,6 +97,11 @@ final class Database {
     /** The same, for a file that another replica will take. */
     Options rowOptions(boolean cold) {
         return cold ? coldOptions : hotOptions;
+    }
+
+    /** They read a file of any column, as they can merge too. */
+    Options readingOptions() {
+        return ownOptions;
     }
 
     /** The column that the disk keeps for itself. */
@@ -231,6 +238,7 @@ final class Database {
 
     private void closeOptions() {
         rowOptions.close();
+        ownOptions.close();
         hotOptions.close();
         coldOptions.close();
         options.close();

@@ -85,7 +85,7 @@ final class Scrubber {
                 .orElse(files.get(0));
         last = file;
         database.run(rocks -> {
-            try (SstFileReader reader = new SstFileReader(database.rowOptions())) {
+            try (SstFileReader reader = new SstFileReader(database.readingOptions())) {
                 reader.open(database.folder() + file);
                 reader.verifyChecksum();
                 seekInto(reader, rocks);
