@@ -176,6 +176,11 @@ const limited = (processes, limit, value) => on(`limit-${limit}`, processes, asy
   processes.forEach((p, i) => prlimit(p, `--${limit}=${usual[i]}:`));
   await Promise.all(processes.map(caughtUp));
 });
+async function votes(node) {
+  const metrics = await fetch(`${node.url}/metrics`).then(reply => reply.text()).catch(() => '');
+  const gauge = name => Number(metrics.match(new RegExp(`^decant_storage_${name}\\b\\S* (\\S+)`, 'm'))?.[1]);
+  return gauge('replicas') > 3 && gauge('replicas') === gauge('replicas_voting');
+}
 const someOfASite = (...roles) => { const site = pick(sites()); return free(...roles).filter(p => p.site === site && chance(0.6)); };
 
 /** Played only if they are named. `power` needs the disks of lib-power.js. */
@@ -193,6 +198,17 @@ const ODD_FAULTS = {
   'no-descriptors': () => limited(someOfASite('storage', 'server', 'mover'), 'nofile', 20),
   'one-way-cut': () => { const from = pick(sites()); return link('cut', from, '--to', pick(sites().filter(it => it !== from))); },
   hold: () => on('hold', [pick(sites())], site => ask(site, 'POST', '/v1/background/hold', {for: pick(['2s', '8s', '15s'])})),
+  /** A node misses some fills. The moment that it votes again, a neighbour loses its disk. */
+  relay: () => onADisk('relay', async node => {
+    await kill(node);
+    await rest(5, 12);
+    if (chance(0.5)) fs.rmSync(node.dataDir, {recursive: true});
+    await Promise.all([restart(node, () => reboot(node)), (async () => {
+      for (const end = clock() + 60e3; clock() < end; await sleep(0.05)) {
+        if (await votes(node)) return on('empty-disk', [neighbourOf(node)], next => restart(next, () => fs.rmSync(next.dataDir, {recursive: true})));
+      }
+    })()]);
+  }),
   power: () => {
     const site = pick(sites());
     return on('power', [`a disk of ${site}`, ...running('storage', 'server', 'mover').filter(p => p.site === site)], async () => {
@@ -203,8 +219,7 @@ const ODD_FAULTS = {
 
 const CHANGES = {
   /** Other faults may hit the node while it drains. */
-  async drain() {
-    const node = pick(running('storage'));
+  async drain(node = pick(running('storage'))) {
     await makeRoomFor(node);
     say('drain', node.name);
     const answer = await insist(() => ask(pick(sites()), 'POST', `/v1/nodes/${node.name}/drain`));
@@ -243,6 +258,18 @@ const CHANGES = {
   },
 };
 
+const ODD_CHANGES = {
+  /** A node is drained while the others of its site fall silent in quick turns, so that its successors must take over without a neighbour. */
+  async 'rough-drain'() {
+    const node = pick(running('storage'));
+    let isOver = false;
+    await Promise.all([CHANGES.drain(node).then(() => isOver = true), (async () => {
+      for (; !isOver; await rest(0, 0.25)) await on('blink', [neighbourOf(node)], p => freeze(p, () => rest(0.3, 0.9)));
+    })()]);
+    say('seats taken over:', spawnSync('grep', ['-rh', 'seat-taken-over', '--include=*.log', `${dir}/logs`]).stdout.toString().split('\n').length - 1);
+  },
+};
+
 /** Plays those faults, two at once, and those changes, one at a time, until `isOn` ends. */
 async function storm(names, isOn) {
   const lane = async acts => {
@@ -254,7 +281,7 @@ async function storm(names, isOn) {
       for (const end = clock() + 15e3; tally.moves === moves && clock() < end;) await sleep(0.2);
     }
   };
-  await Promise.all([...range(2).map(() => lane({...FAULTS, ...RACK_FAULTS, ...ODD_FAULTS})), lane(CHANGES)]);
+  await Promise.all([...range(2).map(() => lane({...FAULTS, ...RACK_FAULTS, ...ODD_FAULTS})), lane({...CHANGES, ...ODD_CHANGES})]);
   for (const p of running('storage', 'server', 'mover')) check('no process ends by itself', alive(p), p.name);
 }
 

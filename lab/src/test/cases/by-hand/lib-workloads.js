@@ -224,7 +224,12 @@ async function openFeeds(run) {
     const consumers = range(segments).map(async segment => {
       for (const acks = []; on; await sleep(hurries() ? 0.02 : 0.3)) {
         const page = await ask(site, 'GET', `${path}/changes${query({segment, segments, limit: hurries() ? 1000 : pick([7, 100, 1000]), wait: '2s'})}`);
-        if (!isDefinite(page) || !check('a feed is not refused', page.status === 200, page) || chance(0.15)) continue;
+        if (!isDefinite(page) || !check('a feed is not refused', page.status === 200, page)) continue;
+        if (chance(0.15)) {
+          // Reading past a page does not acknowledge it.
+          if (chance(0.5)) await ask(site, 'POST', `${path}/changes${query({segment, segments, limit: 100})}`, {ack: page.json.ack});
+          continue;
+        }
         for (const change of page.json.changes) {
           const id = `${change.table} ${change.key}`;
           count('changes');
