@@ -83,9 +83,11 @@ public final class FillChunks {
         Shard to = Shard.of(pass.to(), rest.from());
         HashRange range = rest.within(from.range()).within(to.range());
         Optional<WorkPriority> pace = Optional.of(loads ? priority : priority.onceBegun());
+        // Two replicas share a large load, as it is the dearest part of a move. The third verifies.
+        int loader = reach > settings.limits().firstChunkBytes() && chunkOf(pass, range) % 2 == 0 ? 2 : 0;
         int turn = Math.floorMod(pass.to().id().hashCode(), Group.FULL_SEATS)
                 + pass.to().runOf(rest.from())
-                + (loads ? 0 : 1);
+                + (loads ? loader : 1);
         CompletableFuture<Optional<Baseline>> baseline =
                 loads ? baselineOf(pass, from) : CompletableFuture.completedFuture(Optional.empty());
         return replicas.group(to.group())

@@ -37,7 +37,7 @@ final class Upkeep implements AutoCloseable {
     private static final long LEAST_BYTES_PER_SECOND = 4 << 20;
 
     /** Beside fills, no compaction begins with fewer files than these in level 0. RocksDB would begin at four, or at any purge. */
-    private static final int FILES_PUT_OFF = 6;
+    static final int FILES_PUT_OFF = 6;
 
     /** Compaction's part of the budget while moves want it too. */
     private static final double PART_BESIDE_FILLS = 0.25;

@@ -20,6 +20,7 @@ final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
     final List<Boolean> ingestedAsFiles = new CopyOnWriteArrayList<>();
     RocksDisks disks;
     volatile boolean isHeld;
+    volatile boolean isFilling;
     volatile double cores = Double.POSITIVE_INFINITY;
 
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
@@ -97,6 +98,11 @@ final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
     @Override
     public boolean isHeld() {
         return isHeld;
+    }
+
+    @Override
+    public boolean isFilling() {
+        return isFilling;
     }
 
     @Override

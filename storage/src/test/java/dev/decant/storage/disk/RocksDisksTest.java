@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -315,6 +316,57 @@ class RocksDisksTest {
         disk = machine.open();
         machine.disks.upkeep().reclaim();
         assertThat(rowBytes(disk)).isLessThan(10_000);
+    }
+
+    @Test
+    void besideFillsSpaceWaitsAndSoDoesCompactionUntilFilesPileUp() throws InterruptedException {
+        RocksDisk disk = machine.open();
+        Upkeep upkeep = machine.disks.upkeep();
+        machine.isFilling = true;
+        for (int look = 0; look <= Upkeep.LOOKS_DEFERRED; look++) {
+            upkeep.paceCompaction();
+        }
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 1000)))));
+        purge(disk, "a", "b");
+        upkeep.reclaim();
+        for (int files = 1; files <= Upkeep.FILES_PUT_OFF; files++) {
+            upkeep.paceCompaction();
+            await(disk.write(Rows.put("c", "version " + files)));
+            disk.database().flush();
+            assertThat(uncompactedFiles(disk)).isEqualTo(files);
+        }
+        assertThat(rowBytes(disk)).isGreaterThan(400_000);
+
+        upkeep.paceCompaction();
+        while (uncompactedFiles(disk) > 0) {
+            Thread.sleep(10);
+        }
+        machine.isFilling = false;
+        upkeep.reclaim();
+        assertThat(rowBytes(disk)).isLessThan(10_000);
+    }
+
+    @Test
+    @Tag("slow")
+    void aPurgeHasOnlyTheFilesNearItWrittenAgain() throws IOException {
+        RocksDisk disk = machine.open();
+        Random random = new Random(1);
+        int files = 60;
+        for (int file = 0; file < files; file++) {
+            byte[] noise = new byte[8 << 20];
+            random.nextBytes(noise);
+            await(disk.ingest(List.of(disk.stage(List.of(
+                    new Disk.Entry(Rows.bytes("%02d-a".formatted(file)), noise),
+                    new Disk.Entry(Rows.bytes("%02d-c".formatted(file)), Rows.bytes("last")))))));
+            await(disk.write(Rows.put("%02d-b".formatted(file), "a client's")));
+        }
+        List<Path> before = machine.files(".*\\.sst");
+
+        purge(disk, "00", "00-c");
+        machine.disks.upkeep().reclaim();
+
+        assertThat(disk.reclaimer().isBusy()).isFalse();
+        assertThat(machine.files(".*\\.sst")).filteredOn(before::contains).hasSizeBetween(files / 2, files - 1);
     }
 
     @Test
