@@ -145,9 +145,10 @@ final class ReplicaPlanner {
         return proposed;
     }
 
-    /** Unlike the other questions, this one proposes nothing. */
+    /** Unlike the other questions, this one proposes nothing. A group that was founded beside a dead node may never vote, nor move. */
     boolean hasItsShare(NodeRef node) {
-        return shareFor(requireNonNull(nodes.get(node.name())), any -> true).isEmpty();
+        return shareFor(requireNonNull(nodes.get(node.name())), it -> survey.voters(it.group) > 0)
+                .isEmpty();
     }
 
     /** Where all replicas of the leaving nodes of one ring would go. Those that have nowhere are left out. */
