@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskFailure;
 import java.io.IOException;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** Bytes that are intact, but of another place or time, as a lost write or a restored file leaves them. */
 @Timeout(300)
@@ -85,6 +90,25 @@ class MisplacedBytesTest {
 
         assertThat(found).isNotNull();
         assertThat(machine.failure.join().kind()).isEqualTo(DiskFailure.Kind.DAMAGED);
+    }
+
+    @Test
+    void theSearchForItWarnsOfNoSoundFile() throws IOException {
+        fileOf(version(1), Made.FLUSHED);
+        fileOf(version(2), Made.FLUSHED);
+        Logger log = (Logger) LoggerFactory.getLogger("rocksdb");
+        ListAppender<ILoggingEvent> logged = new ListAppender<>();
+        logged.start();
+        log.addAppender(logged);
+        log.setLevel(Level.WARN);
+        try {
+            machine.files(".*\\.sst").forEach(any -> disk.scrubber().checkNext());
+        } finally {
+            log.detachAppender(logged);
+            log.setLevel(null);
+        }
+
+        assertThat(logged.list).isEmpty();
     }
 
     /** Each row has a block of its own, and the third is written over the fifth with its checksum. */
