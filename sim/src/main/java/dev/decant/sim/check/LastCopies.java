@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Checks that no node deletes the last copy of an acknowledged write, and that what any disk has or had is read in the end. */
 final class LastCopies implements Trios.Listener {
@@ -53,7 +54,7 @@ final class LastCopies implements Trios.Listener {
         checker.purgedWrites()
                 .note(member.node().site(), owner, before.rows(shard, shard.range()), List.of(member))
                 .forEach((key, version) -> {
-                    if (!isOnAnyDisk(owner.table(), key, version)
+                    if (!isOnAnyDisk(member.node().site(), owner.table(), key, version)
                             && !checker.purgedWrites()
                                     .isKept(owner.table(), Optional.empty(), key, version, List.of(member))) {
                         throw new Violation(
@@ -84,11 +85,12 @@ final class LastCopies implements Trios.Listener {
         }
     }
 
-    private boolean isOnAnyDisk(String table, Key key, Version version) {
+    /** The disks of a site that is still joining count only for that site itself. */
+    private boolean isOnAnyDisk(int own, String table, Key key, Version version) {
         return world.backend().storages().stream()
                 .filter(storage -> checker.ownerOf(storage).table().equals(table))
                 .map(storage -> Shard.of(storage, key.hash()))
-                .flatMap(shard -> world.unfencedSites().stream()
+                .flatMap(shard -> Stream.concat(Stream.of(own), world.unfencedSites().stream())
                         .flatMap(site -> world.nodes().trios().of(shard.group(), site).onAnyDisk(shard, key).stream()))
                 .anyMatch(row -> row.version().compareTo(version) >= 0);
     }
