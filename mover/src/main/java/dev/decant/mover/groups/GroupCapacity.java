@@ -17,6 +17,7 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.TransferCalls;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ import java.util.function.Function;
 public final class GroupCapacity implements Capacity {
     private static final int SHARDS_PER_CALL = 512;
     private static final int CALLS_AT_ONCE = 64;
+    private static final Duration WAIT_FOR_THE_REST = Duration.ofMillis(500);
 
     private final StoreClient store;
     private final String site;
@@ -132,7 +134,17 @@ public final class GroupCapacity implements Capacity {
                 .distinct()
                 .toList();
         List<TransferCalls.Usage> answers = new ArrayList<>();
-        return askEach(nodes, TransferCalls.USAGE, new TransferCalls.AskUsage(ids), (node, usage) -> answers.add(usage))
+        CompletableFuture<Void> mostHaveAnswered = new CompletableFuture<>();
+        CompletableFuture<Void> all =
+                askEach(nodes, TransferCalls.USAGE, new TransferCalls.AskUsage(ids), (node, usage) -> {
+                    answers.add(usage);
+                    if (2 * answers.size() > nodes.size()) {
+                        mostHaveAnswered.complete(null);
+                    }
+                });
+        // Every move waits for this, and among hundreds of nodes some are always silent.
+        return CompletableFuture.anyOf(
+                        all, mostHaveAnswered.thenCompose(most -> Async.sleep(store.loop(), WAIT_FOR_THE_REST)))
                 .thenApply(asked -> {
                     if (answers.isEmpty()) {
                         throw new Unavailable("any node of placement " + placement + " in " + site);

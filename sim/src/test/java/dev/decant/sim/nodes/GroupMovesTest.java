@@ -56,6 +56,18 @@ class GroupMovesTest {
     }
 
     @Test
+    void aMoveBeginsWithoutWaitingOutASilentNode() {
+        store.create("t", "hot", 1);
+        store.node("east-cold2").machine().pause(ofMinutes(1).toNanos());
+
+        MoveStatus move = store.move("t", "cold", 1);
+        store.world().runFor(ofSeconds(2));
+
+        assertThat(store.ask(role -> role.moves().status("t", move.id())).step())
+                .isNotEqualTo(Step.QUEUED);
+    }
+
+    @Test
     void manyCreationsShareTheirCallsToTheCatalog() {
         List<String> tables = IntStream.range(0, 500).mapToObj(it -> "t" + it).toList();
         watch();
