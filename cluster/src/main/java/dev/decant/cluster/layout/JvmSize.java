@@ -22,6 +22,13 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
     private static final List<String> LOW_PAUSE =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxTenuringThreshold=1");
 
+    /**
+     * Left alone, the full compiler inlines whole chains of futures and streams into each of their callers, and does so again
+     * whenever a move brings other lambdas. Journal 2320.
+     */
+    private static final List<String> SHALLOW_INLINING =
+            List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=80", "-XX:InlineSmallCode=600");
+
     public JvmSize {
         if (heapMiB < 64 || cores < 0) {
             throw new IllegalArgumentException("a size needs heapMiB of at least 64, and no negative cores");
@@ -53,6 +60,7 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
 
     private List<String> options(int firstHeapMiB) {
         List<String> options = new ArrayList<>(frugal ? FRUGAL : LOW_PAUSE);
+        options.addAll(frugal ? List.of() : SHALLOW_INLINING);
         options.add("-Xms" + firstHeapMiB + "m");
         options.add("-Xmx" + heapMiB + "m");
         if (cores > 0) {
