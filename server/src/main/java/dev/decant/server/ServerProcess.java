@@ -5,6 +5,7 @@ import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.role.MoverPlugin;
 import dev.decant.operations.role.StorePorts;
+import dev.decant.os.ShortSlices;
 import dev.decant.os.StopSignal;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Ports;
@@ -106,6 +107,9 @@ public final class ServerProcess {
 
         try (JsonLogs logs = new JsonLogs(config.name(), config.site());
                 NettyLoop loop = new NettyLoop(wall)) {
+            if (role == Role.SERVER) {
+                loop.execute(ShortSlices::ask);
+            }
             SharedComponents components = wire(config, loop);
             if (role == Role.MOVER) {
                 loop.keepInStep();

@@ -2,6 +2,7 @@ package dev.decant.storage;
 
 import dev.decant.budget.WorkBudget;
 import dev.decant.os.FolderLock;
+import dev.decant.os.ShortSlices;
 import dev.decant.os.StopSignal;
 import dev.decant.protocol.support.Async;
 import dev.decant.storage.disk.Proofs;
@@ -100,6 +101,7 @@ final class StorageProcess {
         try (JsonLogs logs = new JsonLogs(config.name(), config.site());
                 NettyLoop loop = new NettyLoop(wall)) {
             StorageProcess process = new StorageProcess(config, loop);
+            loop.execute(ShortSlices::ask);
             process.start();
             LOG.atInfo()
                     .addKeyValue("address", config.address())

@@ -1,6 +1,7 @@
 package dev.decant.storage.disk;
 
 import dev.decant.budget.Pools;
+import dev.decant.os.ShortSlices;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,10 @@ final class DiskThreads implements AutoCloseable {
     DiskThreads(Executor loop, int cores) {
         this.loop = loop;
         // An SSD needs many reads at once, and a thread that waits for one takes no core.
-        this.readers = Pools.of("disk-read", Math.min(64, 4 * cores), MOST_QUEUED);
+        this.readers = Pools.of(
+                task -> Pools.named("disk-read").newThread(ShortSlices.during(task)),
+                Math.min(64, 4 * cores),
+                MOST_QUEUED);
         this.bulkReaders = Pools.of("disk-bulk-read", Math.min(32, 2 * cores), MOST_QUEUED);
     }
 

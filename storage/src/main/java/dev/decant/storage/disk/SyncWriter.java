@@ -2,6 +2,7 @@ package dev.decant.storage.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.os.ShortSlices;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskFailure;
 import java.io.IOException;
@@ -71,7 +72,7 @@ final class SyncWriter {
     }
 
     void start() {
-        Thread thread = new Thread(this::work, "disk-write");
+        Thread thread = new Thread(ShortSlices.during(this::work), "disk-write");
         thread.setDaemon(true);
         thread.start();
     }
