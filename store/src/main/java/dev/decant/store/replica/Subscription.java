@@ -46,6 +46,7 @@ final class Subscription {
     private final String site;
     private final Supplier<List<Holder>> sources;
     private final BacklogPace pace;
+    private final BatchAllowance prompt;
     private @Nullable Flow flow;
     private Optional<List<String>> senderHears = Optional.empty();
     private boolean flows = true;
@@ -61,6 +62,7 @@ final class Subscription {
         this.owner = owner;
         this.site = site;
         this.sources = sources;
+        this.prompt = new BatchAllowance(core.limits().farBatchEvery(), core.nanos());
         this.turn = core.self().seat();
         this.pace = core.queue().paceOf(site);
     }
@@ -114,6 +116,11 @@ final class Subscription {
             return core.state().group() == Group.CATALOG ? limits.catalogBatchEvery() : limits.farBatchEvery();
         }
         return core.isSitesOwnCatalog() ? limits.streamSilence() : limits.nearBatchEvery();
+    }
+
+    private Duration gather() {
+        Duration amidMoves = core.limits().farBatchEvery().dividedBy(2);
+        return prompt.isSpent(core.nanos()) && amidMoves.compareTo(leastGather()) > 0 ? amidMoves : leastGather();
     }
 
     /** Enough credit for the sender never to wait, if the bound allows. */
@@ -173,7 +180,7 @@ final class Subscription {
                 boolean isBare = owner.isBare(site);
                 int mostEntries = isBare ? pace.mostBareEntries() : pace.mostEntries();
                 PeerCalls.Pull pull = new PeerCalls.Pull(
-                        id, core.state().vector(), spread(leastGather()), silence, isBare, owner.isLazy(), mostEntries);
+                        id, core.state().vector(), spread(gather()), silence, isBare, owner.isLazy(), mostEntries);
                 pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail);
             }
         }
@@ -225,10 +232,15 @@ final class Subscription {
 
         void take(Answer<Pulled> answer) {
             heardAt = core.nanos();
+            if (core.isFar(site)
+                    && answer.body().batch().changes().stream()
+                            .anyMatch(it -> !it.rows().isEmpty())) {
+                prompt.count(heardAt);
+            }
             if (applying++ == 0) {
                 appliedAt = heardAt;
             }
-            Duration grace = core.limits().fetchAfter().plus(core.isFar(site) ? leastGather() : Duration.ZERO);
+            Duration grace = core.limits().fetchAfter().plus(core.isFar(site) ? gather() : Duration.ZERO);
             Follower.Applying batch = follower.apply(answer, answer.body().batch(), adopted, grace);
             adopted = batch.adopted();
             if (applying > 1 && Group.hasLines(core.state().group())) {
