@@ -6,7 +6,9 @@ import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
@@ -37,8 +39,15 @@ public final class Checkpoints {
 
     private final Ports ports;
     private final Settings settings;
+    private final MetadataStore unhurried;
 
     public Checkpoints(Ports ports, Settings settings) {
+        this(ports, settings, ports.metadata());
+    }
+
+    /** @param unhurried for the writes that nobody waits for */
+    public Checkpoints(Ports ports, Settings settings, MetadataStore unhurried) {
+        this.unhurried = unhurried;
         this.ports = ports;
         this.settings = settings;
     }
@@ -64,8 +73,16 @@ public final class Checkpoints {
     }
 
     CompletableFuture<Void> save(RangePass pass, Checkpoint at) {
+        return save(ports.metadata(), pass, at);
+    }
+
+    void saveSoon(RangePass pass, Checkpoint at) {
+        Async.bestEffort(save(unhurried, pass, at));
+    }
+
+    private CompletableFuture<Void> save(MetadataStore metadata, RangePass pass, Checkpoint at) {
         MetadataRow row = new MetadataRow(keyOf(pass, at.slices(), at.index()), stampOf(at.next()), encode(at));
-        return ports.metadata().write(partitionOf(pass.job()), List.of(row));
+        return metadata.write(partitionOf(pass.job()), List.of(row));
     }
 
     private static long stampOf(long next) {
