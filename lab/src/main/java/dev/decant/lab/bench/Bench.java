@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         description = "Measure Decant on a local cluster of its own.",
         subcommands = {
             MoveBench.class,
+            SplitBench.class,
             IdleBench.class,
             WearBench.class,
             RequestsBench.class,

@@ -31,10 +31,11 @@ final class BenchOptions {
     @Option(names = "--separate-rings", description = "Give each placement a ring of its own.")
     boolean separateRings;
 
-    @Option(
-            names = "--rate",
-            description = "Requests a second, or 0 for half of the capacity. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--rate", description = "Requests a second, or 0 to go by --percent. Default: ${DEFAULT-VALUE}.")
     int rate;
+
+    @Option(names = "--percent", description = "Of the capacity, if the rate is 0. Default: ${DEFAULT-VALUE}.")
+    int percent = 50;
 
     @Option(names = "--warm-up", description = "Seconds of load before anything counts. Default: ${DEFAULT-VALUE}.")
     int warmUpSeconds = 25;

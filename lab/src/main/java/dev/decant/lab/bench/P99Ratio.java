@@ -11,6 +11,10 @@ import java.util.function.UnaryOperator;
 record P99Ratio(double read, double write, double moving) {
 
     static P99Ratio of(MeasuredPeriod busy, MeasuredPeriod before, MeasuredPeriod after) {
+        return of(busy.stats(), before.stats(), after.stats());
+    }
+
+    static P99Ratio of(Stats busy, Stats before, Stats after) {
         return new P99Ratio(
                 ratio(Stats::reads, busy, before, after),
                 ratio(Stats::writes, busy, before, after),
@@ -23,12 +27,10 @@ record P99Ratio(double read, double write, double moving) {
      * The window after may only tighten the bar. It shows how much the JIT has gained meanwhile, but it also pays for
      * what the moves left behind, such as the writes to retained copies, and that must not flatter them.
      */
-    private static double ratio(
-            UnaryOperator<Stats> part, MeasuredPeriod busy, MeasuredPeriod before, MeasuredPeriod after) {
+    private static double ratio(UnaryOperator<Stats> part, Stats busy, Stats before, Stats after) {
         double quiet = Math.min(
-                part.apply(before.stats()).millisAt(99),
-                part.apply(before.stats().plus(after.stats())).millisAt(99));
-        return Report.round(part.apply(busy.stats()).millisAt(99) / quiet);
+                part.apply(before).millisAt(99), part.apply(before.plus(after)).millisAt(99));
+        return Report.round(part.apply(busy).millisAt(99) / quiet);
     }
 
     @Override

@@ -66,6 +66,7 @@ final class SizeBench implements Callable<Integer> {
             double purgedSeconds,
             double slowestBatchStatusSeconds,
             double p99Millis,
+            P99Ratio p99Ratio,
             long failedRequests,
             Map<String, Double> answerSeconds) {}
 
@@ -123,6 +124,7 @@ final class SizeBench implements Callable<Integer> {
         double stall;
         List<Moved> moved = new ArrayList<>();
         try (Traffic traffic = bed.load().start(RequestMix.PLAIN, rate > 0 ? rate : bed.warmUp())) {
+            traffic.moving(moving.stream().map(Table::name).collect(Collectors.toSet())::contains);
             Testbed.sleep(setup.warmUp());
             traffic.sample();
             serving = footprints("serving", cluster);
@@ -137,7 +139,7 @@ final class SizeBench implements Callable<Integer> {
             stall = outages.stall(requireNonNull(kinds(cluster).get("catalog")), STALL);
             report.result("served %.1f s after the catalog had stalled for %d s", stall, STALL.toSeconds());
             for (int number = 0; number < batches; number++) {
-                moved.add(move(bed.operator(), moving, number, traffic));
+                moved.add(move(bed.operator(), moving, number, traffic, quiet));
             }
         }
         bed.load().settleWritten(Duration.ofMinutes(2), READ_BACK);
@@ -194,7 +196,7 @@ final class SizeBench implements Callable<Integer> {
         return seconds;
     }
 
-    private Moved move(DecantClient client, List<Table> moving, int number, Traffic traffic) {
+    private Moved move(DecantClient client, List<Table> moving, int number, Traffic traffic, Stats before) {
         String name = "week-" + (number + 1);
         String plan = moving.stream()
                 .map(it -> "%s placement=%s retain=0s\n".formatted(it.name(), number % 2 == 0 ? "cold" : "hot"))
@@ -225,6 +227,13 @@ final class SizeBench implements Callable<Integer> {
         Stats after = traffic.sample();
         report.result("afterwards: %s", after);
         meanwhile = meanwhile.plusFailuresOf(after);
-        return new Moved(promoted, purged, slowest, meanwhile.millisAt(99), meanwhile.failed(), askAsOperators(client));
+        return new Moved(
+                promoted,
+                purged,
+                slowest,
+                meanwhile.millisAt(99),
+                P99Ratio.of(meanwhile, before, after),
+                meanwhile.failed(),
+                askAsOperators(client));
     }
 }

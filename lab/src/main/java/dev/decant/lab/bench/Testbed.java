@@ -88,7 +88,7 @@ final class Testbed implements AutoCloseable {
         try (Traffic probe = load.start(RequestMix.PLAIN, CapacitySearch.FIRST_RATE)) {
             capacity = CapacitySearch.probe(probe, setup.warmUp());
         }
-        double rate = setup.rate > 0 ? setup.rate : capacity / 2;
+        double rate = setup.rate > 0 ? setup.rate : capacity * setup.percent / 100;
         report.result("capacity %,.0f requests/s; traffic at %,.0f", capacity, rate);
         return rate;
     }
@@ -118,6 +118,15 @@ final class Testbed implements AutoCloseable {
         traffic.close();
         meter.sample();
         return judge();
+    }
+
+    /** The same after {@link #preloadUnrecorded}, by reading up to this many of the keys that clients wrote. */
+    Verdict verifyWritten(int most) {
+        traffic.close();
+        load.settleWritten(REPLICATION_PATIENCE, most);
+        Verdict verdict = load.check();
+        report.result("%s", verdict);
+        return verdict;
     }
 
     /** Until every site has every acknowledged write. */
