@@ -2,7 +2,6 @@ package dev.decant.mover.catalog;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -16,21 +15,10 @@ public final class BatchingDelay {
     private static final int CHORES_A_PERIOD = 16;
 
     private final Supplier<Duration> longest;
-    private final BooleanSupplier sparesClients;
     private int size;
 
     public BatchingDelay(Supplier<Duration> longest) {
-        this(longest, () -> false);
-    }
-
-    /** @param sparesClients whether batches should go in {@link Portions}, which takes more calls */
-    public BatchingDelay(Supplier<Duration> longest, BooleanSupplier sparesClients) {
-        this.sparesClients = sparesClients;
         this.longest = longest;
-    }
-
-    boolean sparesClients() {
-        return sparesClients.getAsBoolean();
     }
 
     public void enter() {

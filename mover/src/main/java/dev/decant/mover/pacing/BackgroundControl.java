@@ -26,9 +26,6 @@ public final class BackgroundControl {
     private static final String LIMITS_KEY = "limits";
     private static final String HOLD_KEY = "hold/";
 
-    /** Where requests take this share of the nodes' cores, in percent, clients count as busy. */
-    private static final double BUSY_PERCENT = 3;
-
     /**
      * The times are by this process's monotonic clock.
      *
@@ -53,7 +50,6 @@ public final class BackgroundControl {
     private BackgroundLimits current = BackgroundLimits.NONE;
     private long limitsStamp;
     private int lowBudget;
-    private double requestsPercent;
     private Optional<Long> lastReadAt = Optional.empty();
     private List<NodeLoad> nodes = List.of();
 
@@ -82,13 +78,6 @@ public final class BackgroundControl {
     /** The budget that three in four of them have at least, in percent. */
     int lowBudget() {
         return lowBudget;
-    }
-
-    /** From 0 to 1, by how busy they keep the nodes. It is 0 if an operator wants speed. */
-    public double regardForClients() {
-        boolean wantsSpeed = current.minBytesPerSecond().isPresent()
-                || current.nodeSharePercent().orElse(0L) >= 100;
-        return wantsSpeed ? 0 : Math.min(1, requestsPercent / BUSY_PERCENT);
     }
 
     /** As last read. */
@@ -226,10 +215,6 @@ public final class BackgroundControl {
                         limitsStamp, share, ownHold().stamp(), heldFor().toMillis()))
                 .thenAccept(loads -> {
                     nodes = loads;
-                    requestsPercent = loads.stream()
-                            .mapToInt(NodeLoad::requests)
-                            .average()
-                            .orElse(0);
                     lowBudget = loads.stream()
                             .mapToInt(NodeLoad::budget)
                             .sorted()

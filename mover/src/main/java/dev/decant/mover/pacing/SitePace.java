@@ -1,11 +1,15 @@
 package dev.decant.mover.pacing;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.protocol.port.NodeLoad;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 
 /** How much of its moves' work a mover offers to its site, by the size of the site and by how busy clients keep it. */
 public record SitePace(Limits limits, BackgroundControl control, IntSupplier movers, IntSupplier servers) {
+    /** Where requests take this share of the nodes' cores, in percent, starts are spread out in full. */
+    private static final double BUSY_PERCENT = 3;
+
     /** Every server hears of every move, so with this many a move costs the catalog twice as much. */
     private static final double SERVERS_THAT_DOUBLE = 200;
 
@@ -30,8 +34,14 @@ public record SitePace(Limits limits, BackgroundControl control, IntSupplier mov
 
     /** The time between two small moves that this mover begins. No node's budget covers their steps. */
     public Duration betweenStarts() {
+        BackgroundLimits set = control.limits();
+        if (set.minBytesPerSecond().isPresent() || set.nodeSharePercent().orElse(0L) >= 100) {
+            return Duration.ZERO;
+        }
+        double requests =
+                control.nodes().stream().mapToInt(NodeLoad::requests).average().orElse(0);
         return Duration.ofNanos((long) (limits.betweenMoves().toNanos()
-                * control.regardForClients()
+                * Math.min(1, requests / BUSY_PERCENT)
                 * movers.getAsInt()
                 * (1 + servers.getAsInt() / SERVERS_THAT_DOUBLE)
                 * (control.isAnySiteHeld() ? SLOWER_WHILE_HELD : 1)));
