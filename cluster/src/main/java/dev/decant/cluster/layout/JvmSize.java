@@ -27,7 +27,7 @@ public record JvmSize(int heapMiB, int cores, boolean frugal) {
      * whenever a move brings other lambdas. Journal 2320.
      */
     private static final List<String> SHALLOW_INLINING =
-            List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=80", "-XX:InlineSmallCode=600");
+            List.of("-XX:MaxInlineLevel=9", "-XX:FreqInlineSize=80", "-XX:InlineSmallCode=600");
 
     public JvmSize {
         if (heapMiB < 64 || cores < 0) {
