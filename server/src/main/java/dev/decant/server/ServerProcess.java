@@ -5,6 +5,7 @@ import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.role.MoverPlugin;
 import dev.decant.operations.role.StorePorts;
+import dev.decant.os.FullCompiler;
 import dev.decant.os.ShortSlices;
 import dev.decant.os.StopSignal;
 import dev.decant.protocol.port.EventListener;
@@ -112,6 +113,7 @@ public final class ServerProcess {
             }
             SharedComponents components = wire(config, loop);
             if (role == Role.MOVER) {
+                compileInSpareTime();
                 loop.keepInStep();
             }
             ServerProcess daemon =
@@ -185,6 +187,15 @@ public final class ServerProcess {
                         () -> Async.sleep(loop, START_POLL))
                 .thenCompose(waited -> listen(loop, tls))
                 .thenRun(health::start);
+    }
+
+    /** A mover often shares its machine with servers, and compiles all through its first batches. */
+    private static void compileInSpareTime() {
+        try {
+            FullCompiler.giveWay();
+        } catch (LinkageError noNativeCode) {
+            // It runs without that too.
+        }
     }
 
     private CompletableFuture<?> listen(NettyLoop loop, Optional<SslContext> tls) {
