@@ -42,7 +42,7 @@ record CpuTicks(int cores, long busy, long idle, long stolen) {
 
     /** How many times longer work took than it ran, as its core waited for the host's. At most twice. */
     double stretchSince(CpuTicks before) {
-        return 1 + Math.min(1, Math.max(0, stolen - before.stolen) / Math.max(1.0, busy - before.busy));
+        return 1 + Math.min(1, Math.max(0, stolen - before.stolen) / (double) Math.max(1, busy - before.busy));
     }
 
     /** Without a count, the machine is taken to be half busy. */
