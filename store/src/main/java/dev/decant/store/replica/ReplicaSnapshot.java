@@ -93,6 +93,11 @@ public interface ReplicaSnapshot extends AutoCloseable {
      */
     Optional<LoggedKeys> loggedBeyond(Shard shard, LogVector since, int limit);
 
+    /** False only if no fill has changed any of the shard's rows. */
+    default boolean mayHaveUnloggedRows(Shard shard) {
+        return true;
+    }
+
     @Override
     void close();
 

@@ -100,6 +100,16 @@ final class Snapshot implements ReplicaSnapshot, LogView {
     }
 
     @Override
+    public boolean mayHaveUnloggedRows(Shard shard) {
+        boolean[] has = {false};
+        rows.scan(shard, KeySpan.of(shard.range()), (key, value) -> {
+            has[0] = Layout.logged(value) != StoredRow.Logged.NOW;
+            return !has[0];
+        });
+        return has[0];
+    }
+
+    @Override
     public Optional<LoggedKeys> loggedBeyond(Shard shard, LogVector since, int limit) {
         if (!since.covers(shard(shard).trimmed())) {
             return Optional.empty();

@@ -106,10 +106,11 @@ public final class Leftover {
         if (quorum.stream().allMatch(MarkReader.Mark::isFilled)) {
             return carrier.carry(carry, run::isOpen).thenApply(outcome -> true);
         }
-        // Nothing rests on the pieces of a fill that has not ended. A whole copy waits until the site has one again.
+        // A whole copy waits until the site has one again, or it is purged. So do the pieces of a fill, whose source
+        // may be lost.
         return own.shard.state() == ShardState.UNFILLED
                         && quorum.stream().allMatch(it -> it.vector().covers(own.lastLogged))
-                ? CompletableFuture.completedFuture(true)
+                ? bench.read(Optional.empty(), snapshot -> !snapshot.mayHaveUnloggedRows(shard))
                 : isEmpty(shard);
     }
 
