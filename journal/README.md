@@ -676,3 +676,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2162](2162-the-check-after-the-last-fix.md) The check after the last fix: all real runs passed, and four seeds in 2,000 stall.
 - [2340](2340-the-successors-read-side-by-side.md) Each test of the former store beside its successor: two faults had come back, and what was dropped.
 - [2320](2320-where-a-moves-steps-go.md) Where the CPU of moves goes, and what slow requests wait for: inlining, slices of a core, and the catalog's syncs.
+- [2240](2240-what-only-a-late-replica-has.md) A collection keeps what only a late replica has; early erasures, the limit of patches, and reading feeds ahead.
