@@ -677,3 +677,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2340](2340-the-successors-read-side-by-side.md) Each test of the former store beside its successor: two faults had come back, and what was dropped.
 - [2320](2320-where-a-moves-steps-go.md) Where the CPU of moves goes, and what slow requests wait for: inlining, slices of a core, and the catalog's syncs.
 - [2240](2240-what-only-a-late-replica-has.md) A collection keeps what only a late replica has; early erasures, the limit of patches, and reading feeds ahead.
+- [2280](2280-a-return-votes-before-it-copies.md) A return votes before it copies the fills that both neighbours have, and a predecessor stands in for a dead neighbour.
+- [2281](2281-a-node-that-is-only-slow.md) A slow node was shown as down, had its disks failed, and held up a batch.
