@@ -15,9 +15,11 @@ import dev.decant.store.transfer.TransferCalls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A node has lost its power, and a table has been moved into its groups meanwhile. It cannot copy that one yet. */
+@Tag("slow")
 class ReturnsTest {
     private final StoreWorld store = new StoreWorld(1, "east");
     private final World world = store.world();

@@ -25,8 +25,10 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class SlowNodesTest {
     private record Narrow(int lanes, int movesAtOnce, int batchQueue) implements Limits {}
 
