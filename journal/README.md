@@ -679,3 +679,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2240](2240-what-only-a-late-replica-has.md) A collection keeps what only a late replica has; early erasures, the limit of patches, and reading feeds ahead.
 - [2280](2280-a-return-votes-before-it-copies.md) A return votes before it copies the fills that both neighbours have, and a predecessor stands in for a dead neighbour.
 - [2281](2281-a-node-that-is-only-slow.md) A slow node was shown as down, had its disks failed, and held up a batch.
+- [2220](2220-the-tail-of-failing-seeds.md) The tail of failing seeds: a purge that reached a retired site, echoes that multiplied, and a successor lost in its join.
