@@ -16,6 +16,7 @@ Each has a story or a test. The stories were seen to fail without their fixes.
 | 2000953 | A retired site moved its catalog, and could not tell those who had to leave the notice there | They ask its nodes |
 | 5600822 | An add read the node's standing twice, and outranked a removal that came between | It is refused |
 | 8800507 | A new node waited for its share of groups that had never voted | Those do not count |
+| 11600008 | A removed node with an old disk never raised its term, so its neighbours could not join | It raises it, and still never votes |
 
 A wrong guess: 2000729 has pages of 300 bytes, and first looked like a limit that was too small. Printing the barriers' vectors showed the logs growing with no client at work.
 

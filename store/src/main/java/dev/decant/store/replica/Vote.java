@@ -199,8 +199,12 @@ final class Vote {
 
     /** Done once this attempt has ended, however. Others follow until the replica votes. */
     CompletableFuture<Void> joinIfNeeded() {
-        if (isVoting() || isJoining || !core.isOpen() || isOut()) {
+        if (isVoting() || isJoining || !core.isOpen() || hasSuccessor()) {
             return Async.done();
+        }
+        if (core.roster().isRemoved()) {
+            // Its neighbours' joins still need an answer in its latest term.
+            return core.bestEffort(Async.call(this::goAboveRefusal));
         }
         isJoining = true;
         long number = ++attempts;
