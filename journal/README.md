@@ -680,3 +680,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2280](2280-a-return-votes-before-it-copies.md) A return votes before it copies the fills that both neighbours have, and a predecessor stands in for a dead neighbour.
 - [2281](2281-a-node-that-is-only-slow.md) A slow node was shown as down, had its disks failed, and held up a batch.
 - [2220](2220-the-tail-of-failing-seeds.md) The tail of failing seeds: a purge that reached a retired site, echoes that multiplied, and a successor lost in its join.
+- [2260](2260-routine-work-in-step.md) An idle node: routine work in step, kept pages of the catalog, and fewer beacons and reports.
+- [2261](2261-a-gate-for-compaction.md) Compaction stands still in a hold; a hold's clock; a stop's last close; a copied proof.
