@@ -136,7 +136,11 @@ final class SyncWriter {
     }
 
     void commit(RocksDB rocks, Changes changes) throws RocksDBException {
-        try (WriteBatch batch = new WriteBatch()) {
+        commit(rocks, changes, 0);
+    }
+
+    private void commit(RocksDB rocks, Changes changes, long bytes) throws RocksDBException {
+        try (WriteBatch batch = new WriteBatch((int) Math.min(MOST_BYTES_A_SYNC, bytes + bytes / 16))) {
             changes.addTo(batch);
             long step = random.nextLong();
             tally = new Tally(tally.sum() + step, tally.lastIngest());
@@ -248,11 +252,18 @@ final class SyncWriter {
 
     private void commitAll(RocksDB rocks, List<Job> jobs) throws RocksDBException {
         long began = System.nanoTime();
-        commit(rocks, batch -> {
-            for (Job job : jobs) {
-                requireNonNull(job.changes).addTo(batch);
-            }
-        });
+        long bytes = 0;
+        for (Job job : jobs) {
+            bytes += job.bytes;
+        }
+        commit(
+                rocks,
+                batch -> {
+                    for (Job job : jobs) {
+                        requireNonNull(job.changes).addTo(batch);
+                    }
+                },
+                bytes);
         activity.synced(System.nanoTime() - began, jobs.stream().anyMatch(Job::isForClients));
     }
 }
