@@ -682,3 +682,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2220](2220-the-tail-of-failing-seeds.md) The tail of failing seeds: a purge that reached a retired site, echoes that multiplied, and a successor lost in its join.
 - [2260](2260-routine-work-in-step.md) An idle node: routine work in step, kept pages of the catalog, and fewer beacons and reports.
 - [2261](2261-a-gate-for-compaction.md) Compaction stands still in a hold; a hold's clock; a stop's last close; a copied proof.
+- [2300](2300-what-is-left-in-a-request.md) A request's wake-ups are near the least that the design needs; lookups were not.
+- [2301](2301-a-backlog-gives-way.md) Another site's backlog slows down while a node's loop runs late.

@@ -82,6 +82,42 @@ class FollowingTest {
     }
 
     @Test
+    void aBacklogGivesWayToTheClientsOfALateLoopAndStillArrivesWhole() {
+        assertThat(timeForABacklog(true)).isGreaterThan(timeForABacklog(false).multipliedBy(2));
+    }
+
+    private void keepTheLoopLate() {
+        group.loop.stall(ofMillis(30));
+        group.loop.after(Duration.ZERO, this::keepTheLoopLate);
+    }
+
+    private Duration timeForABacklog(boolean hasClients) {
+        group = new TestGroup(1, 3, 1, StoreLimits.STANDARD);
+        group.isCut = true;
+        List<Row> rows = new ArrayList<>();
+        for (int i = 0; i < 16; i++) {
+            List<Row> some = group.rows("k" + i + "-", 1_000, 1_000);
+            rows.addAll(some);
+            group.loop.await(group.write("site0", some));
+        }
+        ReplicaCalls.Read read = new ReplicaCalls.Read(
+                SHARD, rows.stream().limit(20).map(Row::key).toList(), true);
+        Duration healed = group.loop.now().plusSeconds(2);
+        keepTheLoopLate();
+        while (!group.nodes.stream()
+                .allMatch(it -> it.run().vector().covers(group.node(0).run().vector()))) {
+            assertThat(group.loop.now()).isLessThan(healed.plusMinutes(2));
+            group.isCut = group.loop.now().compareTo(healed) < 0;
+            if (hasClients) {
+                group.nodes.forEach(it -> it.ask(ReplicaCalls.READ, read));
+            }
+            group.loop.pass(ofMillis(1));
+        }
+        assertThat(group.nodes).allMatch(node -> rows.stream().allMatch(row -> node.has(SHARD, row)));
+        return group.loop.now().minus(healed);
+    }
+
+    @Test
     void batchesOfFewEntriesTogetherHaveTheWholeLog() {
         group = new TestGroup(1, 1, 1, StoreLimits.STANDARD);
         List<Row> rows = group.rows("k", 25, 10);
