@@ -39,3 +39,18 @@ The ratios' intervals are about 0.3 either way, so they show no difference. The 
 | Give each chunk to the least busy replica | A repeated chunk must reach the same one, which remembers it. Two replicas now share a table's chunks by their hashes, which was not measured by itself |
 | Leave rows that hardly compress as they are | By the profile LZ4 takes 3 µs a row, and saves the network 8 |
 | Ingest beside clients' writes | The whole distribution of latencies rose, and not its tail, so stalls were not the cause |
+
+## What two sites showed
+
+On 28 other machines, some of whose hosts stole half of their time, 8eba243d moved **45, 44, 71 and 125 MB/s,** at ratios of 1.31 / 1.32 / 1.63. Its JVMs were new.
+In the second batch one site had loaded all tables 80 s before the other. The slower one's nodes then took half a core on the threads that unpack loose rows, collected garbage and compacted, and their budget took all that for requests and fell to 6%.
+
+The quicker site's verifications log the rows that clients have changed, and streams bring those to the slower site's mirrors. A file is cut at each, until the stretches are too short for files. So the site that was behind fell further behind. We infer that from the threads and the movers' logs. It may also have been the batch of 46 MB/s in [2160](2160-a-thousand-machines.md).
+
+| option | verdict |
+| --- | --- |
+| Files for shorter stretches | Tens of thousands of ingests |
+| Flush, and ingest above those rows | Each file would land in level 0, and be written twice more |
+| **A site verifies only once the others have loaded,** unless they get no further | Built. The move waits for the slowest site anyway |
+
+Two sites are run once more, to see whether that was the cause.

@@ -75,7 +75,9 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 to,
                 HashRange.ALL);
         return owners.record(to, Owner.of(task))
-                .thenCompose(recorded -> loadAndVerify(load, task::isWanted))
+                .thenCompose(recorded -> replicas.group(Shard.of(to, 0).group()))
+                .thenCompose(group -> passes.runBeside(group::isIn, load, task::isWanted))
+                .thenCompose(tally -> verify(load, task::isWanted).thenApply(verified -> tally))
                 // The checkpoints may speak of disks that are gone.
                 .thenCompose(tally -> forEachShard(
                                 to,
@@ -108,10 +110,12 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
         replicas.store()
                 .events()
                 .record(Event.FILL_REPEATED, load.subject(), "group " + Group.nameOf(shard.group()) + " of " + to);
-        return loadAndVerify(load, wanted).thenCompose(tally -> requireFilled(shard));
+        return passes.run(load, wanted)
+                .thenCompose(loaded -> verify(load, wanted))
+                .thenCompose(verified -> requireFilled(shard));
     }
 
-    private CompletableFuture<CopyTotals> loadAndVerify(RangePass load, BooleanSupplier wanted) {
+    private CompletableFuture<CopyTotals> verify(RangePass load, BooleanSupplier wanted) {
         RangePass verify = new RangePass(
                 load.table(),
                 load.job(),
@@ -120,8 +124,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 load.from(),
                 load.to(),
                 load.range());
-        return passes.run(load, wanted)
-                .thenCompose(tally -> passes.run(verify, wanted).thenApply(verified -> tally));
+        return passes.run(verify, wanted);
     }
 
     CompletableFuture<Void> requireFilled(Shard shard) {
