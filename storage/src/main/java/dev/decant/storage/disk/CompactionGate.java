@@ -3,7 +3,9 @@ package dev.decant.storage.disk;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.rocksdb.AbstractEventListener;
+import org.rocksdb.Env;
 import org.rocksdb.FileOperationInfo;
+import org.rocksdb.Priority;
 import org.rocksdb.TableFileCreationBriefInfo;
 import org.rocksdb.TableFileCreationReason;
 
@@ -67,6 +69,10 @@ final class CompactionGate extends AbstractEventListener {
     }
 
     private synchronized void pass() {
+        if (!isShut) {
+            return;
+        }
+        addThreads(1);
         waiting++;
         try {
             while (isShut) {
@@ -76,6 +82,16 @@ final class CompactionGate extends AbstractEventListener {
             Thread.currentThread().interrupt();
         } finally {
             waiting--;
+            addThreads(-1);
         }
+    }
+
+    /**
+     * A thread that stands still is replaced in the pool that all databases share. Halting or closing another one waits for its
+     * queued compactions to get a thread, and whoever halts it is also the one to open the gates.
+     */
+    private static synchronized void addThreads(int more) {
+        Env shared = Env.getDefault();
+        shared.setBackgroundThreads(Math.max(1, shared.getBackgroundThreads(Priority.LOW) + more), Priority.LOW);
     }
 }

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
 
 @Timeout(300)
 class RocksDisksTest {
@@ -526,6 +529,41 @@ class RocksDisksTest {
 
         await(disk.close());
         reclaiming.join();
+    }
+
+    @Test
+    void compactionsThatStandStillOnEveryThreadKeepNoOtherDiskFromBeingHaltedOrClosed() throws Exception {
+        RocksDisk last = machine.open();
+        int threads = Env.getDefault().getBackgroundThreads(Priority.LOW);
+        List<RocksDisk> held = new ArrayList<>();
+        for (int group = 1; group <= threads; group++) {
+            ReplicaId id = new ReplicaId(Group.FIRST_DRAWN + group, "a", 0, 0);
+            RocksDisk disk = (RocksDisk) await(machine.disks.open(DiskContract.CLUSTER, id, false, failure -> {}));
+            makeCompactionDueAtTheGate(disk);
+            while (disk.database().gate().waiting() == 0) {
+                Thread.sleep(5);
+            }
+            held.add(disk);
+        }
+        makeCompactionDueAtTheGate(last);
+
+        machine.isHeld = true;
+        CompletableFuture.runAsync(machine.disks.upkeep()::paceCompaction).get(2, TimeUnit.MINUTES);
+        last.close().get(2, TimeUnit.MINUTES);
+
+        machine.isHeld = false;
+        machine.disks.upkeep().paceCompaction();
+        while (held.stream().anyMatch(it -> uncompactedFiles(it) > 0)) {
+            Thread.sleep(5);
+        }
+    }
+
+    private static void makeCompactionDueAtTheGate(RocksDisk disk) {
+        disk.database().gate().setShut(true);
+        for (int i = 0; i < 4; i++) {
+            await(disk.write(Rows.put("a", "version " + i)));
+            disk.database().flush();
+        }
     }
 
     @Test
