@@ -17,6 +17,7 @@ Each has a story or a test. The stories were seen to fail without their fixes.
 | 5600822 | An add read the node's standing twice, and outranked a removal that came between | It is refused |
 | 8800507 | A new node waited for its share of groups that had never voted | Those do not count |
 | 11600008 | A removed node with an old disk never raised its term, so its neighbours could not join | It raises it, and still never votes |
+| 173 | A feed never said that it had caught up, as each call spent its five seconds on a dead node of a group that had never voted | A call in which a group has failed gets ten |
 
 A wrong guess: 2000729 has pages of 300 bytes, and first looked like a limit that was too small. Printing the barriers' vectors showed the logs growing with no client at work.
 

@@ -84,6 +84,7 @@ final class FeedRead {
     private final long deadline;
     private CompletableFuture<Void> woken = Async.done();
     private boolean isMakingSure;
+    private boolean hasAnyFailed;
 
     /** Whether it begins beyond what has been acknowledged. It must then store no position, or those changes would never come again. */
     private final boolean isAhead;
@@ -109,12 +110,17 @@ final class FeedRead {
         return Async.repeatWhile(
                         () -> gathered.isEmpty()
                                 && !isCaughtUp()
-                                && nanosLeft() > -OVERTIME.toNanos()
+                                && nanosLeft() > -overtimeNanos()
                                 && isWanted.getAsBoolean(),
                         this::step)
                 .thenCompose(ended -> savePassedOver())
                 .thenCompose(saved -> passOverUnused())
                 .thenCompose(passed -> answer());
+    }
+
+    /** A group that never voted may use all of it up with one timeout, in every call. */
+    private long overtimeNanos() {
+        return OVERTIME.toNanos() * (hasAnyFailed ? 2 : 1);
     }
 
     private long nanosLeft() {
@@ -169,6 +175,7 @@ final class FeedRead {
                 .thenCompose(page -> page.body().isTooLate() ? failedFuture(expired(feed)) : take(cursor, page))
                 .exceptionallyCompose(failure -> {
                     cursor.failure = Async.cause(failure);
+                    hasAnyFailed = true;
                     return cursor.failure instanceof RequestRefused ? failedFuture(failure) : Async.done();
                 });
     }
