@@ -44,3 +44,16 @@ A feed still expires early at a log's cap, and when a log goes with its sites. T
 A server that read ahead would seldom get the next call, as clients take their servers in turn. So the client does it, by a call that passes over one ack without storing it. The ack now comes first in the answer, and the next page is asked for before this one is parsed.
 
 With 100,000 changes in one site, on a machine at a load of 107, the old client took 10,777, 11,678 and 13,007 a second, and the new one in turns with it 12,601, 16,011 and 17,712.
+
+## Broken on purpose
+
+The history checkers had met only made-up histories and the simulator. Each of these ran in a short scenario on real processes.
+
+| the fault | what the checker said |
+| --- | --- |
+| `atLeast` does not wait | 803 `NOT_AT_LEAST` |
+| A listing's page leaves out its first key | 1,228 `STALE_READ` and 416 `LOST_WRITE`, in the same run |
+| A feed skips one change in five | 1,932 `CHANGE_NOT_REPORTED`, in the same run |
+| One false condition of a put in ten passes | Two creates of one key had both won |
+
+Patches and expiry have the same checker as conditions, and were broken only in the simulator.
