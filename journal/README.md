@@ -686,3 +686,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2301](2301-a-backlog-gives-way.md) Another site's backlog slows down while a node's loop runs late.
 - [2360](2360-what-a-moved-byte-costs.md) What a moved byte costs on separate machines: compaction after purges, and a quick site that slowed a slow one.
 - [2380](2380-gates-that-took-every-thread.md) Compactions that stood still in a hold could take every thread, and then never went on.
+- [2390](2390-the-figures-of-0-5-0.md) The figures of 0.5.0 on one quiet machine, run by run.
