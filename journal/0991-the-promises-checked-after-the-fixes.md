@@ -19,7 +19,7 @@ A check from outside the project, that of [0990](0990-the-promises-checked-on-fo
 ## The run that failed
 
 9207 reported one key as lost in one table, and as a phantom in the next table of that name. A `decant doc put` began at 97.0 s, while a server was paused. The table was deleted at 98.5 s, and made again at 100.9 s.
-The put was acknowledged at 108.9 s, with a version from 108.7 s, and was in the new table alone. That is right: the command names no id, and [a name means whichever table has it when a call arrives](../docs/cli.md).
+The put was acknowledged at 108.9 s, with a version from 108.7 s, and was in the new table alone. That is right: the command names no id, and [a name means whichever table has it when a call arrives](../docs/api.md).
 The check had booked the put to the table that had the name when the command began.
 
 It now books such a put to a later table only if that was being made before the put ended, and has shown the document. The same record, judged again, is ok.

@@ -26,7 +26,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code cluster.json}, on which outside checkers rely: see docs/cli.md.
+ * {@code cluster.json}, on which outside checkers rely: see cluster/README.md.
  *
  * @param ca the path of the certificate that clients should trust, or null without TLS
  * @param rings the ring of each placement
