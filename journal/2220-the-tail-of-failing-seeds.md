@@ -33,3 +33,5 @@ A wrong guess: 2000729 has pages of 300 bytes, and first looked like a limit tha
 
 Most had changes of machines, retirements or lost disks, and needed neither many tables nor a long run. So a build outside the tree drew only such runs: one or two tables, 20 to 40 s, and a fault every half second or two. Seeds whose sixth digit from the right is 5 to 8 are of that build, and do not replay on the tree.
 A run with changes of machines took 0.8 s of its thread, and one with a retirement 1.1 s, beside 3.1 s for a plain one. The profile is as flat as in 2081, and no seed was made cheaper.
+
+**10,000 clean seeds are not shown.** On the eight commits that followed the first fixes, 3 of 2,324 plain seeds failed, and 5 of 3,481 drawn ones. Seeds 1 to 300 failed once on e7d41397, and passed on 277aa6a6. All of those failures are above. Runs that were under way when a sweep was stopped are not counted.
