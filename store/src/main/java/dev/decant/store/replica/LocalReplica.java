@@ -47,9 +47,6 @@ public interface LocalReplica {
     /** Those that are wanted, purged or not, in order. */
     List<ShardRecord> shards(Predicate<ShardRecord> wanted);
 
-    /** The shards whose {@link #lastLogged} the vector does not cover, in no order. */
-    List<ShardRecord> loggedBeyond(LogVector since);
-
     /** The positions of the shard's last entries, trimmed or not. Nothing is logged for it beyond a vector that covers them. */
     LogVector lastLogged(Shard shard);
 

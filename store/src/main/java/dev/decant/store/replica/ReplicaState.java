@@ -145,13 +145,6 @@ final class ReplicaState {
                 .toList();
     }
 
-    List<ShardRecord> loggedBeyond(LogVector since) {
-        return lastLogged.entrySet().stream()
-                .filter(it -> !since.covers(it.getValue()) && knows(it.getKey()))
-                .map(it -> shard(it.getKey()))
-                .toList();
-    }
-
     ShardRecords records() {
         return records;
     }

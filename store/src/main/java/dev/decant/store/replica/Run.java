@@ -191,11 +191,6 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public List<ShardRecord> loggedBeyond(LogVector since) {
-        return core.state().loggedBeyond(since);
-    }
-
-    @Override
     public LogVector lastLogged(Shard shard) {
         return core.state().lastLogged(shard);
     }

@@ -25,7 +25,6 @@ import dev.decant.store.transfer.TransferCalls.Held;
 import dev.decant.store.transfer.TransferCalls.Inventory;
 import dev.decant.store.transfer.TransferCalls.Outcome;
 import dev.decant.store.transfer.TransferCalls.Usage;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +33,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Answers the calls of moves, on one node. */
 public final class Transfers implements ShardCopier {
@@ -192,16 +189,12 @@ public final class Transfers implements ShardCopier {
 
     private static Inventory inventory(LocalReplica run, Set<Shard> unclaimed, AskInventory ask) {
         boolean isSameRun = ask.run() == run.voice().run();
-        Predicate<ShardRecord> isListed = it -> (it.state() != ShardState.PURGED || unclaimed.contains(it.shard()))
-                && (ask.after().isEmpty() || it.shard().compareTo(ask.after().get()) > 0);
-        // Looking up each of thousands of shards would keep clients waiting for milliseconds.
-        Stream<ShardRecord> changed = isSameRun
-                ? run.loggedBeyond(ask.since()).stream()
-                        .filter(it -> !it.state().isSealed() && isListed.test(it))
-                : Stream.empty();
-        List<Held> held = Stream.concat(
-                        run.shards(it -> (!isSameRun || it.state().isSealed()) && isListed.test(it)).stream(), changed)
-                .sorted(Comparator.comparing(ShardRecord::shard))
+        List<Held> held = run
+                .shards(it -> (it.state() != ShardState.PURGED || unclaimed.contains(it.shard()))
+                        && (ask.after().isEmpty()
+                                || it.shard().compareTo(ask.after().get()) > 0)
+                        && (!isSameRun || it.state().isSealed() || !ask.since().covers(run.lastLogged(it.shard()))))
+                .stream()
                 .limit(SHARDS_PER_PAGE)
                 .map(it -> new Held(it.shard(), it.state(), it.table()))
                 .toList();
