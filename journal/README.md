@@ -687,3 +687,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2360](2360-what-a-moved-byte-costs.md) What a moved byte costs on separate machines: compaction after purges, and a quick site that slowed a slow one.
 - [2380](2380-gates-that-took-every-thread.md) Compactions that stood still in a hold could take every thread, and then never went on.
 - [2390](2390-the-figures-of-0-5-0.md) The figures of 0.5.0 on one quiet machine, run by run.
+- [2341](2341-new-storms-and-changed-tests.md) Storms of bad disks, power cuts, joins and two releases, and a second opinion on changed tests.
