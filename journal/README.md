@@ -688,3 +688,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2380](2380-gates-that-took-every-thread.md) Compactions that stood still in a hold could take every thread, and then never went on.
 - [2390](2390-the-figures-of-0-5-0.md) The figures of 0.5.0 on one quiet machine, run by run.
 - [2341](2341-new-storms-and-changed-tests.md) Storms of bad disks, power cuts, joins and two releases, and a second opinion on changed tests.
+- [2381](2381-an-inherited-floor.md) A move that inherited a floor of 0.4.0 seemed to speak for that collection.

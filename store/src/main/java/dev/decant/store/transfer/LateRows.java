@@ -45,10 +45,8 @@ final class LateRows {
 
     CompletableFuture<Judge> judge() {
         return notes.read().thenCompose(all -> {
-            Set<Long> floors = floorsInEffect(all);
-            long unnoted = floors.stream()
-                    .filter(it -> all.stream().noneMatch(note -> note.floor() == it))
-                    .reduce(0L, Math::max);
+            Set<Long> floors = floorsInEffect(floor, all);
+            long unnoted = unnotedFloor(floor, all);
             List<CollectionNotes.Note> since = all.stream()
                     .filter(it -> tookEffect(it, floors)
                             && it.target().compareTo(carry.from().storage()) > 0)
@@ -60,8 +58,15 @@ final class LateRows {
         });
     }
 
+    /** The highest floor that no noted move has set, or 0. A move with a greater age inherits the floor, and knows nothing of what went before it. */
+    static long unnotedFloor(long floor, List<CollectionNotes.Note> all) {
+        return floorsInEffect(floor, all).stream()
+                .filter(it -> all.stream().noneMatch(note -> note.floor() == it && note.earlierFloor() < it))
+                .reduce(0L, Math::max);
+    }
+
     /** The table's floor, and those that it has had. A move that was cancelled early has left a note, and dropped nothing. */
-    private Set<Long> floorsInEffect(List<CollectionNotes.Note> all) {
+    private static Set<Long> floorsInEffect(long floor, List<CollectionNotes.Note> all) {
         Set<Long> floors = new TreeSet<>(List.of(floor));
         for (int i = all.size() - 1; i >= 0; i--) {
             if (tookEffect(all.get(i), floors)) {
