@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         description = {
             "Break a real local cluster while clients work and tables move, and check every answer.",
-            "The long form needs 8 cores and 32 GiB for each lane. `all` takes about two hours in one lane;"
+            "The long form needs 8 cores and 32 GiB for each lane. `all` takes several hours in one lane;"
                     + " to share it among machines, give each some of the names."
         })
 public final class FaultsCommand implements Callable<Integer> {
