@@ -12,7 +12,7 @@
 | a1ee7b5f | `stranded-lost`. An earlier run was stopped as it began, to free memory |
 | 43154022 | `old-disk`, `full-disk`, `rush`, and `soak` with **414 moves of its 5,000** |
 | 6bbdb7ad | `lag`, `planted`, `site-reboot`, `paused-node`, `empty-disk`, `new-machines`, `lost-rack` |
-| 00c3dc92 | `reads`, `given-up-node`, `dead-destination`, `full-destination`, `woken-mover` |
+| 00c3dc92 | `reads`, `rounds`, `given-up-node`, `dead-destination`, `full-destination`, `woken-mover` |
 
 | scenario | figures |
 | --- | --- |
@@ -25,7 +25,7 @@
 ## What a soak costs
 
 On six cores `soak-rings` promotes about 125 moves a minute, and leaves them partly idle while a fault holds the moves up. With `stranded` on the same cores it made 62.
-`soak` has three replicas in each site, and makes 60. The profiles of both are flat. The other 32 scenarios took 164 minutes together.
+`soak` has three replicas in each site, and makes 60. The profiles of both are flat. The other 33 scenarios took 173 minutes together.
 
 ## Found in profiles and logs
 
