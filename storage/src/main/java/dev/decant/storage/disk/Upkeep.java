@@ -153,10 +153,14 @@ final class Upkeep implements AutoCloseable {
         return budget.isFilling() && space.freeBytes() > space.usedBytes();
     }
 
-    private static boolean canWait(RocksDisk disk) {
+    /** Halting a compaction that is due but has no thread yet would wait for one. */
+    private boolean canWait(RocksDisk disk) {
         Database database = disk.database();
         return !database.profile().hasLines()
-                && running(disk) == 0
+                && (halted.contains(disk)
+                        || (running(disk) == 0
+                                && database.use(rocks -> rocks.getAggregatedLongProperty("rocksdb.compaction-pending"))
+                                        == 0))
                 && !disk.eraser().isBusy()
                 && !disk.reclaimer().hasDue()
                 && !disk.smallFiles().areMany()
