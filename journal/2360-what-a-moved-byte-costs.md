@@ -53,4 +53,9 @@ The quicker site's verifications log the rows that clients have changed, and str
 | Flush, and ingest above those rows | Each file would land in level 0, and be written twice more |
 | **A site verifies only once the others have loaded,** unless they get no further | Built. The move waits for the slowest site anyway |
 
-Two sites are run once more, to see whether that was the cause.
+Two sites were then run once more, on d74766b0, with two batches to warm up: **112 MB/s within every limit** ([figures](../docs/results/two-sites.json)). The threads for loose rows took 0.01 to 0.03 of a core.
+These were other machines again, whose hosts stole far less, and the build had the day's other changes. So the run does not prove the cause. One site's own ratios were over the limits, at 1.28 / 1.26 / 1.63, and the other's well under.
+
+## What limits it now
+
+The budget does: about a quarter of each node's cores, at 69 µs a row in each site. The ratios leave no room to raise it. Of the copy's threads, building and compressing files is over half. The whole rig was not run, as the targets on one machine are not met.
