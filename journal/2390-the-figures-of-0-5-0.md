@@ -16,3 +16,32 @@ Every run here had a fresh virtual machine of 32 cores that ran nothing else. It
 | 57d77ba1 | 28.3 | 371 | 5.4 / 8.6 | 8.8 / 19.3 | 4.4 / 7.4 | 1.85, 2.40, 2.30 | 60 |
 
 By the medians, moves are 16% faster and a row is 18% cheaper. The writes' ratio is worse in every turn. In the last two that is because the quiet p99 is lower, while that during moves is the same.
+
+## Calls for documents
+
+One consumer drained 200,000 changes through the Java client, in the cluster of `lab bench reads --sites 2 --servers 1 --movers 1 --docs 200000`. Every change was right.
+
+| commit | changes a second, warming up | in the next three drains | stolen, s |
+| --- | --- | --- | --- |
+| 53ef2a98 | 12,676 | 15,334, 16,647, and our time limit | 8 |
+| 8dd42fcb | 23,766 | 25,433, 25,316, 25,981 | 0 |
+| 53ef2a98 | 13,401 | 15,433, 17,788, 18,437 | 13, with the next table's run |
+| 8dd42fcb | 24,088 | 25,400, 26,313, 25,592 | 9, likewise |
+| 53ef2a98 | 15,584 | 16,613, 17,210, 18,149 | 0 |
+| 8dd42fcb | 25,998 | 27,142, 26,902, 28,820 | 0 |
+
+That benchmark ran once, beside `lab bench rounds --movers 1 --quiet 4 --kilobytes 1 --documents 200000`, on 16 cores each. A cell lists the three rounds.
+
+| | 53ef2a98 | 8dd42fcb |
+| --- | --- | --- |
+| a get's median, µs | 791, 563, 627 | 791, 671, 575 |
+| with `atLeast` | 699, 507, 501 | 763, 675, 519 |
+| a prefix's newest 20 | 1,335, 1,111, 891 | 1,383, 1,055, 1,087 |
+| CPU µs of a get, and of that page | 1,026, 616, 814; 1,874, 1,440, 1,280 | 894, 780, 680; 1,830, 1,406, 1,436 |
+| changes a second over HTTP | 27,385, 26,844, and our time limit | 26,902, 29,286, 28,260 |
+| a put's median with 1 client and 32, ms | 2.54, 2.76, 2.55; 5.01, 4.87, 4.41 | 2.86, 2.68, 2.50; 5.00, 4.96, 4.39 |
+| a conditional put, over that | 2.35, 2.51, 2.43; 2.50, 2.52, 2.70 | 2.43, 2.57, 2.44; 2.46, 2.58, 2.56 |
+| a patch | 2.33, 2.65, 2.48; 2.47, 2.51, 2.64 | 2.55, 2.55, 2.47; 2.45, 2.56, 2.53 |
+| 200 votes, all counted, s | 4.43, 3.75, 3.72 | 4.47, 3.82, 3.69 |
+
+We gave `reads` 130 s, which was too little: both runs were stopped before they timed a feed's delay. The older one reported the connection that this stop closed.
