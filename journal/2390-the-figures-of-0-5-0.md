@@ -45,3 +45,12 @@ That benchmark ran once, beside `lab bench rounds --movers 1 --quiet 4 --kilobyt
 | 200 votes, all counted, s | 4.43, 3.75, 3.72 | 4.47, 3.82, 3.69 |
 
 We gave `reads` 130 s, which was too little: both runs were stopped before they timed a feed's delay. The older one reported the connection that this stop closed.
+
+## Moves at 80% of capacity
+
+`lab bench move --megabytes 500 --percent 80 --warm-up 30 --quiet 8` ran once, on 2bf5b455, with 104 s stolen. It found a capacity of 29,004 requests a second, and sent 23,203.
+Tables moved at 9.0 MB/s, where the target is 40. The p99 of reads / writes was 65.9 / 145.8 ms before, 113.5 / 172.7 during, and 17.4 / 30.5 after, which gave ratios of 2.41 and 1.48. No request failed, and no promise was broken.
+
+## The split of 10 GB
+
+We stopped the first run of `lab bench split` after 490 s, on 2bf5b455, with 2 s stolen. Filling the table had taken 318 s, the warm-up began at 346 s, and no result had come.
