@@ -55,15 +55,19 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                         .noneMatch(order ->
                                 order.reached(Step.PURGED) && order.order().retires(it)))
                 .toList();
-        return Async.map(
-                        copies,
-                        copy -> Async.map(
-                                settings.sites(),
-                                site -> Async.map(
-                                                Copies.shardsWithin(copy, lost.range()),
-                                                shard -> replicas.holderIn(site, shard))
-                                        .thenApply(holders -> holders.stream().allMatch(Optional::isPresent))))
-                .thenApply(whole -> whole.stream().noneMatch(sites -> sites.contains(true)));
+        return Async.map(copies, copy -> isWholeSomewhere(copy, lost)).thenApply(whole -> !whole.contains(true));
+    }
+
+    /** No mover can restore anything from a copy whose sites are all retired. */
+    private CompletableFuture<Boolean> isWholeSomewhere(Storage copy, Shard lost) {
+        return replicas.isGone(copy)
+                .thenCompose(isGone -> Async.map(
+                        isGone ? List.<String>of() : settings.sites(),
+                        site -> Async.map(
+                                        Copies.shardsWithin(copy, lost.range()),
+                                        shard -> replicas.holderIn(site, shard))
+                                .thenApply(holders -> holders.stream().allMatch(Optional::isPresent))))
+                .thenApply(sites -> sites.contains(true));
     }
 
     private CompletableFuture<?> reopen(String table, Shard shard) {
