@@ -175,14 +175,14 @@ public final class NodeKeeper {
                         : stage;
             // Should it return, it takes a share again.
             case SETTLED -> dead.contains(node.name()) ? Standing.Stage.ARRIVING : stage;
-            case DRAINING -> afterDraining(survey, node);
+            case DRAINING -> afterDraining(survey, node, next);
             case REMOVED, GIVEN_UP -> survey.groupsOn(node).isEmpty() ? Standing.Stage.GONE : stage;
             case DRAINED, GONE -> stage;
         };
     }
 
     /** A drain that could never end is called off: another site may have given the node a group that cannot move. */
-    private static Standing.Stage afterDraining(SiteSurvey survey, NodeRef node) {
+    private static Standing.Stage afterDraining(SiteSurvey survey, NodeRef node, List<Succession> next) {
         List<Group> held = survey.groupsOn(node);
         if (held.stream().anyMatch(it -> it.seats() < Group.FULL_SEATS)) {
             return Standing.Stage.ARRIVING;
@@ -190,7 +190,8 @@ public final class NodeKeeper {
         boolean hasFolders = survey.reportOf(node)
                 .filter(it -> !it.replicas().isEmpty() || !it.replaced().isEmpty())
                 .isPresent();
-        return held.isEmpty() && !hasFolders ? Standing.Stage.DRAINED : Standing.Stage.DRAINING;
+        boolean isNeeded = next.stream().anyMatch(it -> it.to().equals(node));
+        return held.isEmpty() && !hasFolders && !isNeeded ? Standing.Stage.DRAINED : Standing.Stage.DRAINING;
     }
 
     private CompletableFuture<Void> conclude(SiteSurvey survey, NodeRef node, Standing.Stage stage) {

@@ -12,6 +12,7 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
+import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
@@ -144,6 +145,29 @@ class MachinesTest {
         world.runFor(ofSeconds(3));
 
         expectDrain("east-hot1");
+    }
+
+    @Test
+    void aNodeIsNotCalledDrainedAsItIsNamedAgain() {
+        addNode();
+        world.runFor(ofSeconds(10));
+        store.ask(role -> role.nodes().drain("east-hot1").thenCompose(role.nodes()::order));
+        world.runUntil(
+                () -> first.node().report().replicas().isEmpty()
+                        && first.node().report().replaced().isEmpty(),
+                ofMinutes(1));
+        world.runFor(ofSeconds(2));
+        store.deployment()
+                .movers()
+                .forEach(
+                        it -> it.machine().pause(Limits.STANDARD.placementPoll().toNanos()));
+        NodeRegister register = world.nodes().operator().clientIn(0).nodes();
+        second.kill();
+        world.await(register.set(second.self(), Standing.FOUNDING.ordered(Standing.Stage.REMOVED)));
+        world.runFor(ofMinutes(1));
+
+        assertThat(first.node().replicas()).isNotEmpty();
+        assertThat(world.await(register.standingOf(first.self())).stage()).isEqualTo(Standing.Stage.DRAINING);
     }
 
     private void expectDrain(String name) {
