@@ -50,34 +50,22 @@ final class EarlierCopies {
         List<Holder> replaced = group.holders().stream()
                 .filter(it -> it.site().equals(replicas.site()) && group.isSuperseded(it.id()))
                 .toList();
-        return remaining(replaced)
+        return withFolders(group, replaced)
                 .thenCompose(holders -> Async.forEach(
                         holders,
                         Group.FULL_SEATS,
-                        holder -> requireNoOldFolder(
-                                holder,
-                                report -> report.isReady()
-                                        && report.of(holder.id()).isEmpty()
-                                        && !report.replaced().contains(holder.id()))));
+                        holder ->
+                                requireNoOldFolder(holder, report -> report.isReady() && !hasFolder(report, holder))));
     }
 
     /** Fails if the node has set any folder aside, or its report will not do. */
     CompletableFuture<Void> requireNoOldFolder(Holder holder, Predicate<NodeCalls.Report> willDo) {
-        return naming(
-                holder,
-                store.quorums()
-                        .peers()
-                        .call(
-                                holder.node(),
-                                NodeCalls.REPORT,
-                                Call.NOTHING,
-                                store.limits().callTimeout())
-                        .thenAccept(report -> {
-                            if (report.setAside() > 0 || !willDo.test(report)) {
-                                throw new Unavailable("it may still have a folder of group "
-                                        + Group.nameOf(holder.id().group()));
-                            }
-                        }));
+        return naming(holder, reportOf(holder).thenAccept(report -> {
+            if (report.setAside() > 0 || !willDo.test(report)) {
+                throw new Unavailable("it may still have a folder of group "
+                        + Group.nameOf(holder.id().group()));
+            }
+        }));
     }
 
     CompletableFuture<Group> reread(Group known) {
@@ -102,9 +90,11 @@ final class EarlierCopies {
         return store.directory()
                 .hostOf(group, replicas.site())
                 .thenCompose(host -> reread(group)
-                        .thenCompose(now -> remaining(now.holders().stream()
-                                .filter(it -> it.site().equals(host))
-                                .toList())))
+                        .thenCompose(now -> withFolders(
+                                now,
+                                now.holders().stream()
+                                        .filter(it -> it.site().equals(host))
+                                        .toList())))
                 .thenCompose(left -> left.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failure));
     }
 
@@ -189,15 +179,47 @@ final class EarlierCopies {
                 });
     }
 
-    /** A drained node holds nothing, and nothing is promised of a removed one. */
+    /** Nothing is promised of a removed node. A drained one counts, as it may have been given replicas since. */
     CompletableFuture<List<Holder>> remaining(List<Holder> holders) {
+        return select(
+                holders,
+                holder -> store.nodes()
+                        .standingOf(holder.node())
+                        .thenApply(it -> !it.stage().isRemoved()));
+    }
+
+    /** The remaining ones that may have a folder. A drained node may be switched off, so it has a replaced one only if it says so. */
+    private CompletableFuture<List<Holder>> withFolders(Group group, List<Holder> holders) {
+        return select(
+                holders,
+                holder -> store.nodes()
+                        .standingOf(holder.node())
+                        .thenCompose(it -> it.stage() == Standing.Stage.DRAINED && group.isSuperseded(holder.id())
+                                ? reportOf(holder)
+                                        .handle((report, silent) -> silent == null && hasFolder(report, holder))
+                                : CompletableFuture.completedFuture(!it.stage().isRemoved())));
+    }
+
+    private CompletableFuture<NodeCalls.Report> reportOf(Holder holder) {
+        return store.quorums()
+                .peers()
+                .call(
+                        holder.node(),
+                        NodeCalls.REPORT,
+                        Call.NOTHING,
+                        store.limits().callTimeout());
+    }
+
+    private static boolean hasFolder(NodeCalls.Report report, Holder holder) {
+        return report.of(holder.id()).isPresent() || report.replaced().contains(holder.id());
+    }
+
+    private static CompletableFuture<List<Holder>> select(
+            List<Holder> holders, Function<Holder, CompletableFuture<Boolean>> test) {
         return Async.map(
                         holders,
-                        holder -> store.nodes()
-                                .standingOf(holder.node())
-                                .thenApply(it -> Stream.of(holder)
-                                        .filter(any ->
-                                                !it.stage().isRemoved() && it.stage() != Standing.Stage.DRAINED)))
+                        holder -> test.apply(holder)
+                                .thenApply(passes -> Stream.of(holder).filter(any -> passes)))
                 .thenApply(left -> left.stream().flatMap(it -> it).toList());
     }
 
