@@ -105,7 +105,8 @@ public final class FeedConsumer {
                         refused(refusal, currentAt.getOrDefault(asked[0], 0L));
                     } else if (failure == null) {
                         page.changes().forEach(change -> take(change, began));
-                        if (page.ack().feed() == id) {
+                        // A creation that had failed may land late. To the consumer, the feed is still the same.
+                        if (page.ack().feed() == id || (!since.isEmpty() && since.equals(createdAt))) {
                             page.changes()
                                     .forEach(it -> lastChanges.merge(
                                             new Place(it.table(), it.row().key()), it.row(), Row::merge));
