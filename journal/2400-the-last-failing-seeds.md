@@ -1,0 +1,14 @@
+# The last failing seeds
+
+**Problem.** New seeds from 20000001 on were run on 8dd42fcb, after the fixes of 2220. Each row has a story or a test that was seen to fail without its fix.
+
+| seed | kind | cause | now |
+| --- | --- | --- | --- |
+| 20000023 | stall | `repair reopen` asked every other copy of the table, and failed on one whose sites were all retired. A lost shard could not be given up, so no repair ended | Such a copy counts as lacking the shard |
+| 20001153 | wrong status | **A move showed `erased` while a replica's log had the old keys.** An erasure passed over drained nodes, but one may be named for a seat, or have a group founded on it | A drained node is asked like any other. It may be silent only about replicas that were replaced |
+| 20001153 | its cause | One round called a node drained, and also named it for a removed node's seats | It stays draining |
+| 20002224 | checker | A feed's failed creation landed late and took its place, with another id and earlier positions. The feed missed nothing, but the checker ignored pages with that id | They count, as owed and as reported, while the consumer has neither lost nor deleted its feed |
+
+Such a late creation still makes acknowledged changes come again, which "at least once" allows.
+
+A wrong guess: 20002224 first looked like a document that expired between the last page and the check. Printing whole versions showed that the marker had been reported.
