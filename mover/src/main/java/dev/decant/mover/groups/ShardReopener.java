@@ -12,6 +12,7 @@ import dev.decant.store.transfer.TransferCalls;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** An operator's word that a table's lost shards are to be served again, without the documents that no disk has. */
 public record ShardReopener(Replicas replicas, Settings settings, Catalog catalog) {
@@ -30,22 +31,29 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                     return Async.forEach(
                             LostShards.readable(facts),
                             1,
-                            incarnation -> Async.forEach(
-                                    incarnation
-                                            .lastSwitchIn(settings.site())
-                                            .or(() -> incarnation.orMaybeServed(List.of()).stream()
-                                                    .findFirst())
-                                            .map(Shard::allOf)
-                                            .orElse(List.of()),
-                                    Copies.SHARDS_AT_ONCE,
-                                    shard -> isLost(incarnation, shard)
-                                            .thenCompose(isLost -> isLost
-                                                    ? reopen(table, shard)
-                                                            .thenRun(() -> share[0] += shard.range()
-                                                                    .fraction())
-                                                    : Async.done())));
+                            incarnation -> shardsToServe(incarnation)
+                                    .thenCompose(shards -> Async.forEach(
+                                            shards,
+                                            Copies.SHARDS_AT_ONCE,
+                                            shard -> isLost(incarnation, shard)
+                                                    .thenCompose(isLost -> isLost
+                                                            ? reopen(table, shard)
+                                                                    .thenRun(() -> share[0] += shard.range()
+                                                                            .fraction())
+                                                            : Async.done()))));
                 })
                 .thenApply(reopened -> share[0]);
+    }
+
+    /** Of the copy that this site last switched to. If all of that one's sites are retired, of another that is live. */
+    private CompletableFuture<List<Shard>> shardsToServe(TableIncarnation incarnation) {
+        List<Storage> copies = Stream.concat(
+                        incarnation.lastSwitchIn(settings.site()).stream(),
+                        Copies.live(incarnation, settings.site()).stream())
+                .toList();
+        return Async.map(copies, replicas::isGone)
+                .thenApply(gone ->
+                        copies.isEmpty() ? List.of() : Shard.allOf(copies.get(Math.max(0, gone.indexOf(false)))));
     }
 
     /** Whether no site has all of these hashes in any one copy of the table. */
