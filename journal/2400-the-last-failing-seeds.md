@@ -8,6 +8,7 @@
 | 20001153 | wrong status | **A move showed `erased` while a replica's log had the old keys.** An erasure passed over drained nodes, but one may be named for a seat, or have a group founded on it | A drained node is asked like any other. It may be silent only about replicas that were replaced |
 | 20001153 | its cause | One round called a node drained, and also named it for a removed node's seats | It stays draining |
 | 20002224 | checker | A feed's failed creation landed late and took its place, with another id and earlier positions. The feed missed nothing, but the checker ignored pages with that id | They count, as owed and as reported, while the consumer has neither lost nor deleted its feed |
+| 20003320 | stall | A deleted table had its source only in a retired site, and its mirror was lost. `repair reopen` tried only the source, so the retention never ran | It opens the first live copy whose sites are not all retired |
 
 Such a late creation still makes acknowledged changes come again, which "at least once" allows.
 
