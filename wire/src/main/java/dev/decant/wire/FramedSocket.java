@@ -2,7 +2,6 @@ package dev.decant.wire;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,9 +16,6 @@ abstract class FramedSocket extends ChannelInboundHandlerAdapter {
 
     /** What a call costs in memory beside its bytes, so that a bound in bytes also bounds their number. */
     static final int CALL_BYTES = 512;
-
-    private static final int ZSTD_LEVEL = 1;
-    private static final int LEAST_COMPRESSED_BYTES = 256;
 
     private final byte[] headBytes = new byte[FrameHead.BYTES];
     private final Runnable flush = this::flush;
@@ -84,7 +80,7 @@ abstract class FramedSocket extends ChannelInboundHandlerAdapter {
         head = null;
         body = null;
         if (sent != null) {
-            byte[] plain = sent.length < current.plainBytes() ? Zstd.decompress(sent, current.plainBytes()) : sent;
+            byte[] plain = Compression.expand(sent, current.plainBytes());
             if (plain.length != current.plainBytes() || FrameHead.checksum(plain, plain.length) != current.checksum()) {
                 throw new IllegalArgumentException("a frame's body is damaged");
             }
@@ -109,11 +105,7 @@ abstract class FramedSocket extends ChannelInboundHandlerAdapter {
 
     /** All that is sent in one turn of the loop shares a system call. */
     final ChannelFuture send(FrameHead.Kind kind, long id, byte[] plain, boolean compresses) {
-        byte[] sent = plain;
-        if (compresses && plain.length >= LEAST_COMPRESSED_BYTES) {
-            byte[] compressed = Zstd.compress(plain, ZSTD_LEVEL);
-            sent = compressed.length < plain.length ? compressed : plain;
-        }
+        byte[] sent = compresses ? Compression.shrink(plain) : plain;
         FrameHead before = new FrameHead(kind, id, sent.length, plain.length, FrameHead.checksum(plain, plain.length));
         ByteBuf out = channel().alloc().ioBuffer(FrameHead.BYTES + sent.length);
         if (!isFlushDue) {
