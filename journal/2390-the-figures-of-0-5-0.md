@@ -53,4 +53,10 @@ Tables moved at 9.0 MB/s, where the target is 40. The p99 of reads / writes was 
 
 ## The split of 10 GB
 
-We stopped the first run of `lab bench split` after 490 s, on 2bf5b455, with 2 s stolen. Filling the table had taken 318 s, the warm-up began at 346 s, and no result had come.
+We stopped the only run of `lab bench split` after 490 s, on 2bf5b455, with 2 s stolen. Filling the table had taken 318 s, the warm-up began at 346 s, and no result had come.
+The warm-up and the two quiet windows should take 55 s, which leaves about 90 s for the split. So it probably misses its 75 s, but we did not see how far it had come, and its record was not checked.
+
+## Not taken
+
+Time ran out before a second split, `lab bench size` with 200 nodes, the CPU of a request beside 8daf97dd's, and the 5,000 small moves. [The benchmarks](../docs/benchmarks.md) mark every figure that is older than this release.
+Those of imports and a node's kill are from [2300](2300-what-is-left-in-a-request.md), of the idle node from [2260](2260-routine-work-in-step.md), and of reboots from [2280](2280-a-return-votes-before-it-copies.md).
