@@ -691,3 +691,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2381](2381-an-inherited-floor.md) A move that inherited a floor of 0.4.0 seemed to speak for that collection.
 - [2200](2200-the-long-scenarios-and-a-full-soak.md) Thirty-three long scenarios, and a soak of 5,000 moves.
 - [2400](2400-the-last-failing-seeds.md) The seeds that failed on the frozen release, each with its cause.
+- [2410](2410-the-last-check-of-0-5-0.md) The last check of 0.5.0: nothing lost, three failed cases, and two without a verdict.
