@@ -692,3 +692,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2200](2200-the-long-scenarios-and-a-full-soak.md) Thirty-three long scenarios, and a soak of 5,000 moves.
 - [2400](2400-the-last-failing-seeds.md) The seeds that failed on the frozen release, each with its cause.
 - [2410](2410-the-last-check-of-0-5-0.md) The last check of 0.5.0: nothing lost, three failed cases, and two without a verdict.
+- [2361](2361-what-is-open-in-0-5-0.md) What is open in 0.5.0: the soak, the last seeds, and fixes that wait.
