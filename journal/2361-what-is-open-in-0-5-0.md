@@ -7,7 +7,7 @@
 
 ## New seeds
 
-On 8dd42fcb five of 5,675 failed, and are mended. On 030aabb9, the last change to the product, four of the first 8,864 failed.
+On 8dd42fcb five of 5,675 failed, and are mended. On 030aabb9, the last change to the product, six of 10,000 failed.
 
 | seed | kind | cause |
 | --- | --- | --- |
@@ -15,9 +15,11 @@ On 8dd42fcb five of 5,675 failed, and are mended. On 030aabb9, the last change t
 | 30000616 | a stall for good | Two sites retired each other as one founded a group. The other lists it, and never gets its record |
 | 30001121 | a loss, beyond the assumptions | All three disks of a placement in one site were put back. Only a successor's unfinished clone had the write, and a restart discarded it |
 | 30006640 | a wrong status | A stalled delete landed after a collecting move, below its floor, and the move showed `erased` on an earlier count of markers |
+| 30007000 | a stall | A repair did not end. Its cause was not found |
+| 30008995 | a stall | A feed waits for a group, as in 30000616. It was not looked into |
 
-[Their fixes](2361-fixes-that-wait.patch) each have a test, and make their seed pass. **They are not merged,** as no whole run of the tests has seen them. That for clones costs disk and a full comparison, and was not tried on RocksDB. That for `erased` only narrows the moment.
-The last three seeds are expected failures in `AssumptionsTest`. The return that read too much, in [2410](2410-the-last-check-of-0-5-0.md), has no such mark, as it has also passed.
+[The fixes of the first four](2361-fixes-that-wait.patch) each have a test, and make their seed pass. **They are not merged,** as no whole run of the tests has seen them. That for clones costs disk and a full comparison, and was not tried on RocksDB. That for `erased` only narrows the moment.
+The second to fourth seeds are expected failures in `AssumptionsTest`. The return that read too much, in [2410](2410-the-last-check-of-0-5-0.md), has no such mark, as it has also passed.
 
 ## Changed tests
 
