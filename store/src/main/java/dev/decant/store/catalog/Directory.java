@@ -15,12 +15,14 @@ import dev.decant.store.quorum.GroupViews;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -57,6 +59,12 @@ public final class Directory implements GroupViews {
     private final Map<Long, CompletableFuture<Group>> loading = new HashMap<>();
     private final Map<Long, Look> looks = new HashMap<>();
     private final Map<Long, Long> doubtedAt = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Groups whose record this site has been seen to lack. */
+    private final Set<Long> unheard = new HashSet<>();
+
+    /** Those of them whose record no remaining site had. */
+    private final Set<Long> lost = new HashSet<>();
 
     /** @param metadata asks this directory where the catalog's own groups are, which the charter tells */
     Directory(
@@ -200,6 +208,7 @@ public final class Directory implements GroupViews {
                 }
             }
             if (group == null) {
+                unheard.add(id);
                 throw new Unavailable("this site's catalog to hear of group " + Group.nameOf(id));
             }
             return remember(withSuccessors(group.merge(firsts), holders));
@@ -218,7 +227,37 @@ public final class Directory implements GroupViews {
     }
 
     public CompletableFuture<List<Long>> groupIds(MetadataReads.Source source) {
-        return ids(source, GROUPS);
+        return ids(source, GROUPS).thenCompose(this::withoutLost);
+    }
+
+    /** A retired site's last group may have got into the index without its record, which will then never come. */
+    private CompletableFuture<List<Long>> withoutLost(List<Long> ids) {
+        List<Long> unknown = unheard.stream()
+                .filter(id -> !groups.containsKey(id) && ids.contains(id))
+                .sorted()
+                .toList();
+        if (unknown.isEmpty()) {
+            return CompletableFuture.completedFuture(ids);
+        }
+        return Async.forEach(
+                        unknown,
+                        2 * WRITES_AT_ONCE,
+                        id -> Async.bestEffort(
+                                group(id).thenAccept(read -> {}).exceptionallyCompose(failure -> noteIfLost(id))))
+                .thenApply(asked -> ids.stream()
+                        .filter(id -> groups.containsKey(id) || !lost.contains(id))
+                        .toList());
+    }
+
+    private CompletableFuture<Void> noteIfLost(long id) {
+        return lost.contains(id)
+                ? Async.done()
+                : MetadataReads.line((from, limit) -> metadata.get().settle(holdersOf(id), from, limit), FOUNDING)
+                        .thenAccept(line -> {
+                            if (line.isEmpty()) {
+                                lost.add(id);
+                            }
+                        });
     }
 
     /**
