@@ -313,7 +313,8 @@ public final class Erasures {
                 .thenCompose(hasEnded -> work.wipe(hasEnded))
                 .thenCompose(wiped -> job.notesIn(ports.metadata()).read())
                 .thenCompose(notes -> {
-                    if (notes.stream().noneMatch(CollectionNotes.Note::hasList)) {
+                    // A stalled delete may also have landed while the erasure waited.
+                    if (!waitingSince.containsKey(job) && notes.stream().noneMatch(CollectionNotes.Note::hasList)) {
                         return CompletableFuture.completedFuture(false);
                     }
                     counted.remove(job);
