@@ -12,6 +12,7 @@
 | 30000251 | checker | A read with `atLeast` was paused while its table was deleted, made anew and collected | It may find nothing, if an earlier table acknowledged the write and a floor has passed it |
 | 30000616 | stall | Two sites retired each other as one founded a group. The other listed it and never got its record, so its feed failed for good. By reading, so would erasures and surveys of nodes | A process that has failed on a group asks all remaining sites, and leaves it out if none has the record |
 | 30006640 | wrong status | A stalled delete landed below the floor after the move had ended. The erasure went by its earlier count of markers | One that has met an obstacle counts again. A delete can still land after the last count |
+| 30001121 | loss, beyond the limit | All three disks of a placement in one site were put back. A write was then only in an unfinished clone, which was deleted | Such a clone is set aside and carried from. That costs its room and a comparison, which was not measured, nor run on RocksDB |
 
 Such a late creation still makes acknowledged changes come again, which "at least once" allows.
 

@@ -189,7 +189,7 @@ public final class Drive {
             return soon().thenRun(() -> Optional.ofNullable(folders.get(replica))
                     .map(this::closed)
                     .ifPresent(folder -> {
-                        aside.add(new Aside(replica, folder.readable));
+                        aside.add(new Aside(replica, folder.readable()));
                         folder.clear();
                     }));
         }

@@ -28,8 +28,8 @@ public final class Folder {
 
     boolean isDamaged;
 
-    /** What can be read of it once it has been set aside. */
-    DiskImage readable = DiskImage.EMPTY;
+    /** What is left of it while it is damaged. */
+    private DiskImage readable = DiskImage.EMPTY;
 
     private final ReplicaId replica;
     private final Drive drive;
@@ -56,9 +56,14 @@ public final class Folder {
         return image;
     }
 
+    /** What can be read of it once it has been set aside. */
+    DiskImage readable() {
+        return isDamaged ? readable : image;
+    }
+
     /** As {@link #damage}, but its files can still be read one by one. */
     public void rot(boolean isNoticed) {
-        DiskImage left = isDamaged ? readable : image;
+        DiskImage left = readable();
         damage(isNoticed);
         readable = left;
     }
