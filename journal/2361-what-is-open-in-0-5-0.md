@@ -18,7 +18,7 @@ On 8dd42fcb five of 5,675 failed, and are mended. On 030aabb9, the last change t
 | 30007000 | a stall | A repair did not end. Its cause was not found |
 | 30008995 | a stall | A feed waits for a group, as in 30000616. It was not looked into |
 
-[The fixes of the first four](2361-fixes-that-wait.patch) each have a test, and make their seed pass. **They are not merged,** as no whole run of the tests has seen them. That for clones costs disk and a full comparison, and was not tried on RocksDB. That for `erased` only narrows the moment.
+The fixes of the first four (`journal/2361-fixes-that-wait.patch` at 7a7b6a39) each have a test, and make their seed pass. **They are not merged,** as no whole run of the tests has seen them. That for clones costs disk and a full comparison, and was not tried on RocksDB. That for `erased` only narrows the moment.
 The second to fourth seeds are expected failures in `AssumptionsTest`. The return that read too much, in [2410](2410-the-last-check-of-0-5-0.md), has no such mark, as it has also passed.
 
 ## Changed tests
