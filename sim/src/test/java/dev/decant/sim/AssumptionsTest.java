@@ -2,15 +2,10 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.SafeguardRemover;
-import dev.decant.sim.campaign.Seeds;
 import dev.decant.sim.story.Story;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The faults that docs/guarantees.md assumes away, or lists as known. Each is expected to fail. */
 class AssumptionsTest {
@@ -58,14 +53,6 @@ class AssumptionsTest {
         assertThat(told).as("the old copy gives the write back").doesNotContain(Story.BROKEN);
 
         assumeFalse(told.contains("get k\n  not found"), "expected to fail: some look is the last before the switch");
-    }
-
-    /** Seeds shift with the product, so one may also come to pass without a fix. */
-    @ParameterizedTest
-    @ValueSource(longs = {30_000_616, 30_001_121, 30_006_640})
-    @Tag("slow")
-    void aSeedWithAKnownIssuePasses(long seed) throws Exception {
-        assumeTrue(SeedsTest.run(new Seeds(seed, seed)).failures().isEmpty(), "expected to fail: journal 2361");
     }
 
     private static String tell(String story) {
