@@ -174,6 +174,7 @@ public final class SimulatedNetwork {
         public CompletableFuture<byte[]> call(
                 String address, boolean isFar, Lane lane, byte[] request, Duration timeout) {
             Exchange exchange = new Exchange(caller, address, lane, request);
+
             CompletableFuture<byte[]> answer = exchange.answer;
             exchange.deadline = timeline.now() + timeout.toNanos();
             exchange.watch();
@@ -261,6 +262,7 @@ public final class SimulatedNetwork {
                 return;
             }
             travel(caller, to.machine, () -> {
+                requireFrame(request);
                 if (!carries(caller, requireNonNull(listeners.get(address)).machine)) {
                     lose();
                 } else if (!interceptor.test(this)) {
@@ -306,7 +308,15 @@ public final class SimulatedNetwork {
             }
         }
 
+        /** A real call would fail, and so would every later try of it. */
+        private void requireFrame(byte[] bytes) {
+            if (bytes.length > Network.MOST_BYTES) {
+                throw new AssertionError("no frame holds the " + bytes.length + " bytes of a call to " + address);
+            }
+        }
+
         private void answered(Machine node, byte[] bytes) {
+            requireFrame(bytes);
             if (!carries(node, caller)) {
                 lose();
                 return;

@@ -23,6 +23,7 @@ import dev.decant.store.port.StoreLimits;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.Replica;
 import dev.decant.store.replica.ReplicaContext;
+import dev.decant.store.replica.RowRoom;
 import dev.decant.store.transfer.Transfers;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class StoreNode implements Network.Service {
     private final ReplacedFolders replaced;
     private final PlannedStop plannedStop;
     private final Knocks knocks;
+    private final RowRoom room;
     private final PeriodicTask learning;
     private final PeriodicTask renewing;
     private final long startedAt;
@@ -60,6 +62,7 @@ public final class StoreNode implements Network.Service {
     public StoreNode(NodePorts ports, NodeRef self, StoreAccess access, StoreLimits limits) {
         this.ports = ports;
         this.self = self;
+        this.room = new RowRoom(limits);
         this.store = new StoreClient(ports.loop(), ports.network(), ports.events(), access, limits);
         this.lease = new SiteLease(store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn));
         this.transfers = new Transfers(ports, limits, store.quorums(), store.metadata());
@@ -308,7 +311,7 @@ public final class StoreNode implements Network.Service {
                         () -> hasSeenFounding,
                         () -> isRemoved,
                         roster -> new Replica(new ReplicaContext(
-                                holder, ports, store.limits(), store.quorums(), roster, transfers, this::equip)));
+                                holder, ports, store.limits(), room, store.quorums(), roster, transfers, this::equip)));
                 hosted.put(holder.id(), added);
                 // The word also holds for the replicas that the node could not yet know of.
                 if (wasToldToGoOn && !unlearnt.isEmpty()) {

@@ -111,6 +111,16 @@ public interface StoreLimits {
         return 64 << 20;
     }
 
+    /** What a node's replicas may have loaded at once for one use, such as the old rows that their streams' changes meet. */
+    default long loadedRowBytes() {
+        return 8L * pageBytes();
+    }
+
+    /** A node refuses the rows of streams while this many bytes of them wait, in all its replicas together. */
+    default long waitingStreamBytes() {
+        return 48 << 20;
+    }
+
     /** A replica takes no rows of tables while its disk has less room than this, and a share of what it holds. */
     default long leastFreeBytes() {
         return 32 << 20;

@@ -52,19 +52,26 @@ final class BallotKeeper {
 
     private CompletableFuture<BallotCalls.Votes> vote(List<Row> rows) {
         requireIntact(rows);
-        List<Place> places = Rows.places(shard, rows);
-        places.add(epochs);
+        List<BallotCalls.Cast> casts = new ArrayList<>(rows.size());
         List<BallotCalls.Votes> votes = new ArrayList<>(1);
         return core.queue()
-                .submit(WriteQueue.Kind.CLIENT, places, Rows.weight(rows), commit -> votes.add(vote(commit, rows)))
-                .thenApply(synced -> votes.get(0));
+                .submitInParts(
+                        WriteQueue.Kind.CLIENT,
+                        List.of(epochs),
+                        Rows.places(shard, rows),
+                        Rows.weight(rows),
+                        (commit, from, to) -> votes.add(vote(commit, rows.subList(from, to), casts)))
+                .thenApply(synced -> votes.get(votes.size() - 1));
     }
 
-    private BallotCalls.Votes vote(Commit commit, List<Row> rows) {
+    /** Adds to the casts of the call's earlier parts. The last part's epochs account for all that was forgotten before any. */
+    private BallotCalls.Votes vote(Commit commit, List<Row> rows, List<BallotCalls.Cast> casts) {
         Optional<Row> marks = commit.row(epochs);
         long lastSealed = greatestOf(marks);
-        List<BallotCalls.Cast> casts = new ArrayList<>(rows.size());
-        long bytes = 0;
+        long bytes = casts.stream()
+                .flatMap(it -> it.accepted().stream())
+                .mapToLong(Row::bytes)
+                .sum();
         for (Row asked : rows) {
             Optional<Row> record = commit.row(new Place(shard, asked.key()));
             long ballot = greatestOf(Optional.of(asked));
@@ -119,11 +126,12 @@ final class BallotKeeper {
         // A full disk takes those too, or nothing would ever be forgotten.
         boolean isOfEpochs = rows.stream().allMatch(it -> it.key().equals(BallotCalls.EPOCHS));
         return core.queue()
-                .submit(
+                .submitInParts(
                         kind,
                         Rows.places(shard, rows),
                         isOfEpochs ? 0 : Rows.weight(rows),
-                        commit -> rows.forEach(row -> commit.write(shard, row, Origin.REPEATED)));
+                        (commit, from, to) ->
+                                rows.subList(from, to).forEach(row -> commit.write(shard, row, Origin.REPEATED)));
     }
 
     /** The epochs come last, so that they account for any row that has just been forgotten. */
@@ -148,13 +156,13 @@ final class BallotKeeper {
         return merge(WriteQueue.Kind.CLIENT, List.of(Row.claiming(BallotCalls.EPOCHS, sweep.sealed())))
                 .thenCompose(synced -> core.read(snapshot -> page(snapshot, sweep, ended)))
                 .thenCompose(swept -> core.queue()
-                        .submit(
+                        .submitInParts(
                                 WriteQueue.Kind.FILL,
                                 ended.stream()
                                         .map(it -> new Place(shard, it.key()))
                                         .toList(),
                                 0,
-                                commit -> ended.forEach(it -> commit.forget(shard, it)))
+                                (commit, from, to) -> ended.subList(from, to).forEach(it -> commit.forget(shard, it)))
                         .thenApply(forgotten -> swept));
     }
 

@@ -4,6 +4,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.call.ReplicaCalls;
@@ -73,10 +74,11 @@ final class ClientCalls {
         }
         Origin origin = write.original() ? Origin.ORIGINAL : Origin.REPEATED;
         return core.queue()
-                .submit(WriteQueue.Kind.CLIENT, Rows.places(shard, rows), Rows.weight(rows), commit -> {
-                    requireFilled(commit.shard(shard));
-                    rows.forEach(row -> commit.write(shard, row, origin));
-                })
+                .submitInParts(
+                        WriteQueue.Kind.CLIENT, Rows.places(shard, rows), Rows.weight(rows), (commit, from, to) -> {
+                            requireFilled(commit.shard(shard));
+                            rows.subList(from, to).forEach(row -> commit.write(shard, row, origin));
+                        })
                 .thenApply(done -> Call.NOTHING);
     }
 
@@ -89,44 +91,67 @@ final class ClientCalls {
             Rows.requireWithin(read.shard(), key);
             places.add(new Place(read.shard(), key));
         }
-        return core.reader().values(places).thenCompose(values -> {
-            // A purge may have overtaken the read, which must not then say that there is no such row.
-            requireFilled(core.state().shard(read.shard()));
-            return page(read, places, values);
-        });
+        ReadPage page = new ReadPage(read, places);
+        RowReader reader = core.reader();
+        return Async.repeatWhile(
+                        page::wantsMore,
+                        () -> reader.visit(WriteQueue.Kind.CLIENT, reader.slice(places, page.count), page::take))
+                .thenCompose(full -> {
+                    // A purge may have overtaken the read, which must not then say that there is no such row.
+                    requireFilled(core.state().shard(read.shard()));
+                    return page.answer();
+                });
     }
 
-    private CompletableFuture<Found> page(ReplicaCalls.Read read, List<Place> places, List<Optional<byte[]>> values) {
-        List<RowHead> heads = new ArrayList<>();
-        int count = 0;
-        long bytes = 0;
-        int tooLargeBytes = 0;
-        while (count < places.size() && bytes < core.limits().pageBytes()) {
-            Key key = places.get(count).key();
-            byte[] value = values.get(count).orElse(null);
-            if (value != null && read.mostRowBytes() > 0 && Layout.rowBytes(value) > read.mostRowBytes()) {
-                tooLargeBytes = (int) Layout.rowBytes(value);
-                break;
-            }
-            count++;
-            if (value != null) {
-                bytes += Rows.weight(key) + (read.headsOnly() ? 0 : Layout.rowBytes(value));
-                if (read.headsOnly()) {
+    private final class ReadPage {
+        final ReplicaCalls.Read read;
+        final List<Place> places;
+        final List<RowHead> heads = new ArrayList<>();
+        final List<Optional<byte[]>> values = new ArrayList<>();
+        int count;
+        long bytes;
+        int tooLargeBytes;
+
+        ReadPage(ReplicaCalls.Read read, List<Place> places) {
+            this.read = read;
+            this.places = places;
+        }
+
+        boolean wantsMore() {
+            return count < places.size() && bytes < core.limits().pageBytes() && tooLargeBytes == 0;
+        }
+
+        void take(List<Optional<byte[]>> slice) {
+            for (int i = 0; i < slice.size() && wantsMore(); i++) {
+                byte[] value = slice.get(i).orElse(null);
+                if (value != null && read.mostRowBytes() > 0 && Layout.rowBytes(value) > read.mostRowBytes()) {
+                    tooLargeBytes = (int) Layout.rowBytes(value);
+                    return;
+                }
+                Key key = places.get(count++).key();
+                if (value != null) {
+                    bytes += Rows.weight(key) + (read.headsOnly() ? 0 : Layout.rowBytes(value));
+                }
+                if (!read.headsOnly()) {
+                    values.add(slice.get(i));
+                } else if (value != null) {
                     heads.add(Layout.head(key, value));
                 }
             }
         }
-        Optional<Key> next =
-                count < read.keys().size() ? Optional.of(read.keys().get(count)) : Optional.empty();
-        if (read.headsOnly()) {
-            return CompletableFuture.completedFuture(new Found(List.of(), heads, next));
+
+        CompletableFuture<Found> answer() {
+            Optional<Key> next =
+                    count < read.keys().size() ? Optional.of(read.keys().get(count)) : Optional.empty();
+            if (read.headsOnly()) {
+                return CompletableFuture.completedFuture(new Found(List.of(), heads, next));
+            }
+            return core.reader().rows(places.subList(0, count), values).thenApply(stored -> {
+                List<Row> rows = new ArrayList<>(stored.size());
+                stored.forEach(it -> it.ifPresent(found -> rows.add(found.row())));
+                return new Found(rows, List.of(), next, tooLargeBytes);
+            });
         }
-        int leftOut = tooLargeBytes;
-        return core.reader().rows(places.subList(0, count), values).thenApply(stored -> {
-            List<Row> rows = new ArrayList<>(stored.size());
-            stored.forEach(it -> it.ifPresent(found -> rows.add(found.row())));
-            return new Found(rows, List.of(), next, leftOut);
-        });
     }
 
     private CompletableFuture<Found> scan(ReplicaCalls.Scan scan) {

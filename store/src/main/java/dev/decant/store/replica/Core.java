@@ -26,15 +26,17 @@ record Core(
         Timers timers) {
 
     static Core of(ReplicaContext context, GuardedDisk disk, ReplicaState state) {
-        RowReader reader = new RowReader(disk, context.ports().workers());
-        PendingRows pending = new PendingRows(reader);
+        RowRoom.Tenant room = context.room().new Tenant(Group.hasLines(state.group()));
+        disk.onClose(room::leave);
+        RowReader reader = new RowReader(disk, context.ports().workers(), room, context.limits());
+        PendingRows pending = new PendingRows(reader, context.limits());
         return new Core(
                 context,
                 disk,
                 state,
                 reader,
                 pending,
-                new WriteQueue(context, disk, state, pending),
+                new WriteQueue(context, disk, state, pending, room),
                 new Timers(context.ports().loop()));
     }
 

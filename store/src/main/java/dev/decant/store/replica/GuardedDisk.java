@@ -24,6 +24,7 @@ final class GuardedDisk {
     private final ProtocolLoop loop;
     private final Consumer<DiskFailure> onFailure;
     private boolean open = true;
+    private Runnable onClose = () -> {};
 
     /** Only once somebody has asked, so that the writes of tables do not pay for them. */
     private @Nullable RowVersions versions;
@@ -160,8 +161,14 @@ final class GuardedDisk {
         };
     }
 
+    /** The listener is told as the closing begins, which may never end. */
+    void onClose(Runnable listener) {
+        onClose = listener;
+    }
+
     CompletableFuture<Void> close() {
         open = false;
+        loop.execute(onClose);
         return Async.bestEffort(Async.call(disk::close));
     }
 

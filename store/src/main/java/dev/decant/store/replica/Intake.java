@@ -13,15 +13,20 @@ import dev.decant.store.replica.PeerCalls.Changes;
 import dev.decant.store.replica.PeerCalls.Wanted;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Stores what one run of another replica has told of, and fetches the rows of the bare entries that this one lacks. */
 final class Intake {
-    record Entry(Shard shard, Origin origin, RowHead head) {}
+    record Entry(Shard shard, Origin origin, RowHead head) {
+        Place place() {
+            return new Place(shard, head.key());
+        }
+    }
 
     /** @param unlogged changes that add nothing, but have the rows logged which a fill has brought here */
     record Sifted(List<Entry> lacking, List<Changes> unlogged) {}
@@ -59,23 +64,19 @@ final class Intake {
                 .filter(it -> !core.queue().tail().covers(it.shard, it.head)
                         && !core.state().shard(it.shard).state().isSealed())
                 .toList();
-        return core.reader()
-                .values(open.stream()
-                        .map(it -> new Place(it.shard, it.head.key()))
-                        .toList())
-                .thenAccept(values -> {
-                    for (int i = 0; i < open.size(); i++) {
-                        Entry entry = open.get(i);
-                        Key key = entry.head.key();
-                        byte[] value = values.get(i).orElse(null);
-                        if (value == null || !Layout.head(key, value).covers(entry.head)) {
-                            into.lacking.add(entry);
-                        } else if (Layout.logged(value) != StoredRow.Logged.NOW) {
-                            into.unlogged.add(new Changes(
-                                    entry.shard, Origin.REPEATED, List.of(Row.claiming(key, 0)), List.of()));
-                        }
-                    }
-                });
+        return core.reader().heads(open.stream().map(Entry::place).toList()).thenAccept(heads -> {
+            for (int i = 0; i < open.size(); i++) {
+                Entry entry = open.get(i);
+                Key key = entry.head.key();
+                RowReader.Head own = heads.get(i).orElse(null);
+                if (own == null || !own.head().covers(entry.head)) {
+                    into.lacking.add(entry);
+                } else if (own.logged() != StoredRow.Logged.NOW) {
+                    into.unlogged.add(
+                            new Changes(entry.shard, Origin.REPEATED, List.of(Row.claiming(key, 0)), List.of()));
+                }
+            }
+        });
     }
 
     /** Done once every entry's row is stored and logged here, or its shard is sealed. */
@@ -127,35 +128,43 @@ final class Intake {
      * those is fetched.
      */
     CompletableFuture<Long> countSurelyLacking(List<Entry> lacking) {
-        return core.reader()
-                .rows(lacking.stream()
-                        .map(it -> new Place(it.shard, it.head.key()))
-                        .toList())
-                .thenCompose(own -> {
-                    Map<RowHead, Row> amended = new HashMap<>();
-                    for (int i = 0; i < own.size(); i++) {
-                        RowHead head = lacking.get(i).head;
-                        own.get(i)
-                                .map(StoredRow::row)
-                                .filter(it -> it.isAmended() && it.version().equals(head.version()))
-                                .ifPresent(it -> amended.put(head, it));
-                    }
-                    long sure = (long) lacking.size() - amended.size();
-                    return amended.isEmpty()
-                            ? CompletableFuture.completedFuture(sure)
-                            : links.callAgain(
-                                            sender,
-                                            PeerCalls.FETCH,
-                                            wanted(lacking.stream()
-                                                    .filter(it -> amended.containsKey(it.head))
-                                                    .toList()))
-                                    .thenApply(fetched -> sure
-                                            + fetched.changes().stream()
-                                                    .flatMap(it -> it.rows().stream())
-                                                    .filter(row -> !amended.getOrDefault(row.head(), row)
-                                                            .covers(row))
-                                                    .count());
-                });
+        List<Entry> amended = new ArrayList<>();
+        return Async.forEach(
+                        lacking,
+                        1,
+                        entry -> ownRow(entry.place()).thenAccept(own -> {
+                            if (own.filter(it -> it.isAmended() && it.version().equals(entry.head.version()))
+                                    .isPresent()) {
+                                amended.add(entry);
+                            }
+                        }))
+                .thenCompose(sorted -> amended.isEmpty()
+                        ? CompletableFuture.completedFuture(0L)
+                        : links.callAgain(sender, PeerCalls.FETCH, wanted(amended))
+                                .thenCompose(fetched -> countNews(fetched, amended)))
+                .thenApply(news -> news + lacking.size() - amended.size());
+    }
+
+    /** A row that has changed since its head was told may still be on its way. */
+    private CompletableFuture<Long> countNews(PeerCalls.Fetched fetched, List<Entry> asked) {
+        Set<RowHead> told = asked.stream().map(Entry::head).collect(Collectors.toSet());
+        long[] news = {0};
+        return Async.forEach(
+                        fetched.changes(),
+                        1,
+                        some -> Async.forEach(
+                                some.rows(),
+                                1,
+                                row -> ownRow(new Place(some.shard(), row.key()))
+                                        .thenAccept(own -> news[0] += told.contains(row.head())
+                                                        && !own.orElse(row).covers(row)
+                                                ? 1
+                                                : 0)))
+                .thenApply(counted -> news[0]);
+    }
+
+    private CompletableFuture<Optional<Row>> ownRow(Place place) {
+        return core.reader().rows(List.of(place)).thenApply(rows -> rows.get(0).map(StoredRow::row));
     }
 
     private static PeerCalls.Fetch wanted(List<Entry> entries) {
@@ -220,8 +229,22 @@ final class Intake {
             places.addAll(Rows.places(some.shard(), some.rows()));
             bytes += Rows.weight(some.rows());
         }
-        return core.queue().submit(kind, places, bytes, commit -> {
-            changes.forEach(it -> merge(commit, it, isFar));
+        return core.queue().submitInParts(kind, places, bytes, (commit, from, to) -> {
+            int first = 0;
+            for (Changes some : changes) {
+                int end = first + some.rows().size();
+                if (first < to && from < end) {
+                    merge(
+                            commit,
+                            some,
+                            some.rows().subList(Math.max(from, first) - first, Math.min(to, end) - first),
+                            isFar);
+                }
+                first = end;
+            }
+            if (to < places.size()) {
+                return;
+            }
             if (Safeguard.SEALS_TRAVEL.holds()) {
                 seals.forEach(commit::seal);
             }
@@ -229,14 +252,14 @@ final class Intake {
         });
     }
 
-    private static void merge(Commit commit, Changes changes, boolean isFar) {
+    private static void merge(Commit commit, Changes changes, List<Row> rows, boolean isFar) {
         ShardState state = commit.shard(changes.shard()).state();
         if (state.isSealed() || (state == ShardState.UNFILLED && !Safeguard.UNFILLED_SHARDS_STORE.holds())) {
             return;
         }
         // A client's write that came by way of a neighbour has still to reach the other sites.
         Origin near = changes.origin() == Origin.ORIGINAL ? Origin.ORIGINAL : Origin.REPEATED;
-        for (Row row : changes.rows()) {
+        for (Row row : rows) {
             if (Safeguard.LOG_WHAT_STREAMS_BRING.holds()) {
                 commit.write(changes.shard(), row, isFar ? Origin.AFAR : near);
             } else {

@@ -227,13 +227,14 @@ final class Load {
                 bytes += Rows.weight(all.get(next[0]++));
             }
             int to = next[0];
-            return core.queue().submit(WriteQueue.Kind.FILL, places.subList(from, to), bytes, commit -> {
-                for (int i = from; i < to; i++) {
-                    if (!commit.isSealed(places.get(i).shard())) {
-                        commit.writeUnlogged(places.get(i).shard(), all.get(i));
-                    }
-                }
-            });
+            return core.queue()
+                    .submitInParts(WriteQueue.Kind.FILL, places.subList(from, to), bytes, (commit, first, end) -> {
+                        for (int i = from + first; i < from + end; i++) {
+                            if (!commit.isSealed(places.get(i).shard())) {
+                                commit.writeUnlogged(places.get(i).shard(), all.get(i));
+                            }
+                        }
+                    });
         });
     }
 }

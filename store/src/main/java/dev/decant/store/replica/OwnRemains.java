@@ -96,20 +96,20 @@ final class OwnRemains {
     }
 
     private CompletableFuture<Void> writeIfLacking(Shard shard, List<Row> rows) {
-        return core.reader().values(Rows.places(shard, rows)).thenCompose(values -> {
+        return core.reader().heads(Rows.places(shard, rows)).thenCompose(heads -> {
             List<Row> lacking = IntStream.range(0, rows.size())
-                    .filter(i -> values.get(i)
-                            .filter(it -> Layout.head(rows.get(i).key(), it)
-                                    .covers(rows.get(i).head()))
+                    .filter(i -> heads.get(i)
+                            .filter(it -> it.head().covers(rows.get(i).head()))
                             .isEmpty())
                     .mapToObj(rows::get)
                     .toList();
             List<Place> places = Rows.places(shard, lacking);
-            return core.queue().submit(WriteQueue.Kind.STREAM, places, Rows.weight(lacking), commit -> {
-                if (!commit.isSealed(shard)) {
-                    lacking.forEach(row -> commit.write(shard, row, Origin.REPEATED));
-                }
-            });
+            return core.queue()
+                    .submitInParts(WriteQueue.Kind.STREAM, places, Rows.weight(lacking), (commit, from, to) -> {
+                        if (!commit.isSealed(shard)) {
+                            lacking.subList(from, to).forEach(row -> commit.write(shard, row, Origin.REPEATED));
+                        }
+                    });
         });
     }
 }

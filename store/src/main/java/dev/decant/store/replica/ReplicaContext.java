@@ -17,6 +17,7 @@ public record ReplicaContext(
         Holder self,
         NodePorts ports,
         StoreLimits limits,
+        RowRoom room,
         Quorums quorums,
         Roster roster,
         ShardCopier copier,

@@ -242,11 +242,14 @@ final class Run implements LocalReplica {
 
     @Override
     public CompletableFuture<Void> write(Shard shard, List<Row> rows, boolean original) {
-        return core.queue().submit(WriteQueue.Kind.FILL, Rows.places(shard, rows), Rows.weight(rows), commit -> {
-            Rows.requireWithin(shard, rows);
-            commit.requireUnsealed(shard);
-            rows.forEach(row -> commit.write(shard, row, original ? Origin.ORIGINAL : Origin.REPEATED));
-        });
+        return core.queue()
+                .submitInParts(
+                        WriteQueue.Kind.FILL, Rows.places(shard, rows), Rows.weight(rows), (commit, from, to) -> {
+                            List<Row> part = rows.subList(from, to);
+                            Rows.requireWithin(shard, part);
+                            commit.requireUnsealed(shard);
+                            part.forEach(row -> commit.write(shard, row, original ? Origin.ORIGINAL : Origin.REPEATED));
+                        });
     }
 
     @Override
@@ -297,7 +300,11 @@ final class Run implements LocalReplica {
     public CompletableFuture<Void> forget(Shard shard, List<RowHead> rows) {
         List<Place> places = rows.stream().map(it -> new Place(shard, it.key())).toList();
         return core.queue()
-                .submit(WriteQueue.Kind.FILL, places, 0, commit -> rows.forEach(it -> commit.forget(shard, it)));
+                .submitInParts(
+                        WriteQueue.Kind.FILL,
+                        places,
+                        0,
+                        (commit, from, to) -> rows.subList(from, to).forEach(it -> commit.forget(shard, it)));
     }
 
     @Override

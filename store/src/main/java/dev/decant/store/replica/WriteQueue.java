@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +38,14 @@ final class WriteQueue {
         PASSENGER
     }
 
+    /** The part of a change that merges its places from one up to, and without, another. */
+    interface Part {
+        void apply(Commit commit, int from, int to);
+    }
+
+    /** What goes into one sync. Its bytes are those of its new rows, or of its old ones if those are more. */
     private static final class Change {
         final CompletableFuture<Void> done = new CompletableFuture<>();
-        final Lane lane;
         final List<Place> places;
         final long bytes;
         final Consumer<Commit> action;
@@ -47,8 +53,7 @@ final class WriteQueue {
         @Nullable
         Throwable refusal;
 
-        Change(Lane lane, List<Place> places, long bytes, Consumer<Commit> action) {
-            this.lane = lane;
+        Change(List<Place> places, long bytes, Consumer<Commit> action) {
             this.places = places;
             this.bytes = bytes;
             this.action = action;
@@ -74,6 +79,7 @@ final class WriteQueue {
     private final GuardedDisk disk;
     private final ReplicaState state;
     private final PendingRows pending;
+    private final RowRoom.Tenant room;
     private final LogTail tail;
     private final Map<Kind, Lane> lanes = new EnumMap<>(Kind.class);
     private final Map<Long, CompletableFuture<?>> unfinished = new LinkedHashMap<>();
@@ -92,7 +98,8 @@ final class WriteQueue {
     /** How many of {@link #betweenSyncs} go before the next sync. Later ones wait for it, or they could starve clients. */
     private int turnsOwed;
 
-    WriteQueue(ReplicaContext context, GuardedDisk disk, ReplicaState state, PendingRows pending) {
+    WriteQueue(ReplicaContext context, GuardedDisk disk, ReplicaState state, PendingRows pending, RowRoom.Tenant room) {
+        this.room = room;
         this.context = context;
         this.disk = disk;
         this.state = state;
@@ -149,11 +156,24 @@ final class WriteQueue {
     }
 
     /**
+     * A change that is synced as one. All its old rows are in memory together, so it is for a few keys.
+     *
      * @param places every key that the action merges
      * @param bytes of the rows that it may add
-     * @param action refuses by throwing, before it has changed anything
+     * @param action refuses by throwing {@link Unavailable}, and what it has changed until then is synced. If it throws anything
+     *     else, nothing more is ever synced in this run
      */
     CompletableFuture<Void> submit(Kind kind, List<Place> places, long bytes, Consumer<Commit> action) {
+        return submitInParts(kind, places, List.of(), bytes, (commit, from, to) -> action.accept(commit));
+    }
+
+    /** A change of any number of keys. It takes as many syncs as their old rows need, in order, and at least one. */
+    CompletableFuture<Void> submitInParts(Kind kind, List<Place> places, long bytes, Part action) {
+        return submitInParts(kind, List.of(), places, bytes, action);
+    }
+
+    /** @param common the few keys that every part needs beside its own */
+    CompletableFuture<Void> submitInParts(Kind kind, List<Place> common, List<Place> places, long bytes, Part action) {
         return Async.call(() -> {
             Lane lane = lane(kind);
             disk.requireOpen();
@@ -163,19 +183,71 @@ final class WriteQueue {
                     throw new Unavailable("too many writes wait for its disk");
                 }
             }
-            Change change = new Change(lane, places, bytes, action);
+            RowRoom.Share waiting = room.share(kind, RowRoom.Purpose.WAIT);
+            if (kind == Kind.STREAM && !waiting.growTo(bytes)) {
+                waiting.close();
+                throw new Unavailable("too many rows of streams wait for its node's disk");
+            }
+            CompletableFuture<Void> done = new CompletableFuture<>();
+            track(done);
             lane.bytes += bytes;
-            track(change.done);
-            pending.acquire(places).whenComplete((read, failure) -> {
-                if (failure == null) {
-                    lane.ready.add(change);
-                    pump();
-                } else {
-                    end(change, Async.cause(failure));
-                }
-            });
-            return change.done;
+            Parts parts = new Parts(kind, common, places, bytes, action);
+            Futures.relay(
+                    Async.repeatWhile(parts::hasMore, parts::syncNext).whenComplete((synced, failure) -> {
+                        lane.bytes -= bytes;
+                        waiting.close();
+                        parts.share.close();
+                    }),
+                    done);
+            return done;
         });
+    }
+
+    private final class Parts {
+        final Kind kind;
+        final List<Place> common;
+        final List<Place> places;
+        final long bytes;
+        final Part action;
+        final RowRoom.Share share;
+        boolean hasBegun;
+        int next;
+
+        Parts(Kind kind, List<Place> common, List<Place> places, long bytes, Part action) {
+            this.kind = kind;
+            this.common = common;
+            this.places = places;
+            this.bytes = bytes;
+            this.action = action;
+            this.share = room.share(kind, RowRoom.Purpose.MERGE);
+        }
+
+        boolean hasMore() {
+            return !hasBegun || next < places.size();
+        }
+
+        CompletableFuture<Void> syncNext() {
+            hasBegun = true;
+            share.shrinkTo(0);
+            int from = next;
+            List<Place> rest = places.subList(from, places.size());
+            List<Place> wanted = common.isEmpty()
+                    ? rest
+                    : Stream.concat(common.stream(), rest.stream()).toList();
+            return pending.acquire(kind, wanted, Math.min(wanted.size(), common.size() + 1), share)
+                    .thenCompose(old -> {
+                        int to = from + old.count() - common.size();
+                        next = to;
+                        long added = places.isEmpty() ? bytes : bytes * (to - from) / places.size();
+                        Change change = new Change(
+                                wanted.subList(0, old.count()),
+                                Math.max(added, old.bytes()),
+                                commit -> action.apply(commit, from, to));
+                        lane(kind).ready.add(change);
+                        pump();
+                        return change.done;
+                    });
+        }
     }
 
     private void track(CompletableFuture<?> done) {
@@ -317,7 +389,7 @@ final class WriteQueue {
             taken.add(change);
             try {
                 change.action.accept(commit);
-            } catch (RuntimeException e) {
+            } catch (Unavailable e) {
                 change.refusal = e;
             }
         }
@@ -326,7 +398,6 @@ final class WriteQueue {
 
     private void end(Change change, @Nullable Throwable failure) {
         pending.release(change.places);
-        change.lane.bytes -= change.bytes;
 
         if (failure == null) {
             change.done.complete(null);

@@ -44,12 +44,15 @@ final class MemoryDisk implements Disks, Disk, Workers {
     int ingests;
     int setAside;
     long rowBytesRead;
+    long mostRowBytesReadForASync;
+    Duration syncTakes = Duration.ZERO;
     int rowScans;
     int working;
     int mostWorking;
     ProtocolLoop process;
 
     private final TestLoop loop;
+    private long rowBytesReadAtLastSync;
 
     MemoryDisk(TestLoop loop) {
         this.loop = loop;
@@ -138,6 +141,9 @@ final class MemoryDisk implements Disks, Disk, Workers {
         }
         return unlessFaulty(() -> {
                     syncs++;
+                    mostRowBytesReadForASync =
+                            Math.max(mostRowBytesReadForASync, rowBytesRead - rowBytesReadAtLastSync);
+                    rowBytesReadAtLastSync = rowBytesRead;
                     for (DiskBatch.Change change : batch.changes()) {
                         if (change instanceof DiskBatch.Put it) {
                             column(it.column()).put(it.key(), it.value());
@@ -149,7 +155,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
                     }
                     return batch;
                 })
-                .thenCompose(shown -> Async.sleep(process, loop.moment()));
+                .thenCompose(shown -> Async.sleep(process, loop.moment().plus(syncTakes)));
     }
 
     @Override

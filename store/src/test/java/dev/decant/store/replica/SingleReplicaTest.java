@@ -12,6 +12,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Lineage;
@@ -317,5 +318,25 @@ class SingleReplicaTest {
             group.awaitVotes(ofSeconds(5));
             assertThat(read(SHARD, rows, false).rows()).isEqualTo(rows);
         }
+    }
+
+    @Test
+    void aChangeThatMeetsABugIsNotSyncedInPart() {
+        Row old = group.row("old", 5);
+        loop.await(group.write("site0", List.of(old)));
+        Row first = group.row("first", 5);
+        // Its head is missing, so the action throws once it has forgotten the row before.
+        List<RowHead> heads = new ArrayList<>(List.of(old.head(), first.head()));
+        node.disk.syncTakes = SOON;
+        CompletableFuture<Void> before = node.run().write(SHARD, List.of(first), true);
+        loop.pass(SOON.dividedBy(2));
+        CompletableFuture<Void> forgotten = node.run().forget(SHARD, heads);
+        heads.set(1, null);
+
+        loop.await(before);
+        assertThatThrownBy(() -> loop.await(forgotten));
+        assertThat(node.has(SHARD, old)).isTrue();
+        assertThat(group.bugs).singleElement().asString().contains("NullPointerException");
+        group.bugs.clear();
     }
 }

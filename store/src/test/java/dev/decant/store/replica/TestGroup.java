@@ -201,6 +201,7 @@ final class TestGroup implements GroupViews {
                     self,
                     new NodePorts(process, network, disk, disk, TestGroup.this::record),
                     limits,
+                    new RowRoom(limits),
                     new Quorums(process, new Peers(network, self.site(), Optional::empty), TestGroup.this, limits),
                     this,
                     (to, from, shard, isUrgent) -> {
