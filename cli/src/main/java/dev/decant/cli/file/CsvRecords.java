@@ -29,34 +29,46 @@ final class CsvRecords implements Records {
 
     private final RecordBuffer in;
     private final RawRecord header;
+    private final StrayQuotes strayQuotes;
     private CsvSchema dialect = CsvSchema.emptySchema();
     private List<Character> separators = SEPARATORS;
     private boolean isSpaced;
     private List<String> columns = List.of();
 
-    /** The separator is the one by which the header has the key's column. */
+    /** The separator is the one by which the header has the key's column, and the most others. */
     CsvRecords(RecordBuffer in, String keyColumn) throws IOException {
         this.in = in;
         this.header = Optional.ofNullable(nextRow())
                 .orElseThrow(() -> in.broken("should be a header, but the file is empty"));
+        char best = SEPARATORS.get(0);
+        int most = 0;
         for (char separator : SEPARATORS) {
-            separators = List.of(separator);
-            dialect = dialect.withColumnSeparator(separator);
-            // Spaces belong to a value, unless the header shows that this file has one after each separator.
-            isSpaced = header.text().matches("[^%1$c]*+(?:[%1$c] [^%1$c]*+)++".formatted(separator));
-            columns = cellsOf(header.text()).orElse(List.of()).stream()
-                    .map(String::strip)
-                    .toList();
-            if (columns.contains(keyColumn)) {
-                requireDistinctColumns();
-                return;
+            splitHeaderBy(separator);
+            if (columns.contains(keyColumn) && columns.size() > most) {
+                best = separator;
+                most = columns.size();
             }
         }
-        String found = List.of(header.text().split("[,;\t|]")).stream()
-                .limit(COLUMNS_SHOWN)
-                .map(JsonText::shown)
-                .collect(joining(", "));
-        throw header.bad("should be a header with the column " + JsonText.shown(keyColumn) + ", but has " + found);
+        if (most == 0) {
+            String found = List.of(header.text().split("[,;\t|]")).stream()
+                    .limit(COLUMNS_SHOWN)
+                    .map(JsonText::shown)
+                    .collect(joining(", "));
+            throw header.bad("should be a header with the column " + JsonText.shown(keyColumn) + ", but has " + found);
+        }
+        splitHeaderBy(best);
+        requireDistinctColumns();
+        strayQuotes = new StrayQuotes(best, header.text(), columns.size());
+    }
+
+    private void splitHeaderBy(char separator) throws IOException {
+        separators = List.of(separator);
+        dialect = dialect.withColumnSeparator(separator);
+        // Spaces belong to a value, unless the header shows that this file has one after each separator.
+        isSpaced = header.text().matches("[^%1$c]*+(?:[%1$c] [^%1$c]*+)++".formatted(separator));
+        columns = cellsOf(header.text()).orElse(List.of()).stream()
+                .map(String::strip)
+                .toList();
     }
 
     private void requireDistinctColumns() {
@@ -106,22 +118,17 @@ final class CsvRecords implements Records {
     private List<String> cellsOf(RawRecord row) throws IOException {
         String text = row.text();
         Optional<List<String>> cells = cellsOf(text);
-        if (readsAsSeveralRows(text)) {
-            throw row.bad("has a quote that joins several whole rows. If it is part of a value, quote that value");
-        }
         if (cells.isPresent()) {
+            if (strayQuotes.mayJoinRows(text, cells.get())) {
+                throw row.bad(
+                        "has a quote that joins what may be several rows. If it is part of a value, quote that value."
+                                + " If they are one row, show it by quoting the header's names");
+            }
             return cells.get();
         }
         BadRecord bad = row.bad("has a quote that is not closed, or not doubled inside a quoted value");
         // That quote may have swallowed other rows, and half of one.
         throw text.lines().count() > 1 ? ExitCode.FAILED.because(bad.getMessage()) : bad;
-    }
-
-    /** Many programs write tabs between values and quote nothing, so two of the values' own quotes may pair up. */
-    private boolean readsAsSeveralRows(String row) {
-        return dialect.getColumnSeparator() == '\t'
-                && row.lines().count() > 1
-                && row.lines().allMatch(line -> line.split("\t", -1).length == columns.size());
     }
 
     /** Empty if its quotes are wrong. */

@@ -31,7 +31,7 @@ public final class InputFile {
     /** Unpacked if it is gzip, and without its byte order mark. */
     static InputStream open(Path file) throws IOException {
         var text = BOMInputStream.builder()
-                .setInputStream(unpacked(new BufferedInputStream(bytesOf(file))))
+                .setInputStream(unpacked(file))
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         if (text.hasBOM() && !text.hasBOM(ByteOrderMark.UTF_8)) {
@@ -52,16 +52,11 @@ public final class InputFile {
         return new FileInputStream(file.toFile());
     }
 
-    /** The JDK's reader ends without a word after any member of a gzip, if the next is damaged or has yet to arrive. */
-    private static InputStream unpacked(BufferedInputStream bytes) throws IOException {
+    private static InputStream unpacked(Path file) throws IOException {
+        var bytes = new BufferedInputStream(bytesOf(file));
         bytes.mark(2);
         byte[] signature = bytes.readNBytes(2);
         bytes.reset();
-        return GzipCompressorInputStream.matches(signature, signature.length)
-                ? GzipCompressorInputStream.builder()
-                        .setInputStream(bytes)
-                        .setDecompressConcatenated(true)
-                        .get()
-                : bytes;
+        return GzipCompressorInputStream.matches(signature, signature.length) ? CheckedGzip.open(file, bytes) : bytes;
     }
 }

@@ -9,7 +9,7 @@ public final class LocalPath {
     /** A URL, a Windows share, or a path as scp and rclone take it. Another colon is fine, as a file may be named after a table. */
     private static final Pattern REMOTE =
             Pattern.compile("(?i)[^/]+:[/\\\\]|[\\w.-]+@[\\w.-]+:|(?:s3[an]?|gs|https?|file):"
-                    + "|[a-z][\\w.-]*:(?:$|[a-z~][^/]*/.)|\\\\");
+                    + "|[a-z][\\w.-]*:(?:$|[a-z~][^/]*/.|[a-z~][\\w-]*/?$)|\\\\");
 
     private LocalPath() {}
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -203,6 +204,75 @@ class DocumentSourceTest {
         assertThatThrownBy(() -> read("in.tsv", bytes("id\tt\na\t'Tis\nb\tplain\nc\t5'\n"), "id"))
                 .hasMessageStartingWith("line 2 has a quote");
         assertThat(read("in.tsv", bytes("id\tt\na\t'two\nlines'\n"), "id")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"|", "\t", ";", ","})
+    void twoValuesOwnQuotesSwallowNoRowsUnderAnySeparator(String separator) throws IOException {
+        for (String gap : List.of("", "\n")) {
+            String rows = ("1|'Best ever|one\n" + gap + "2|Fine|two\n3|Screen 24'|three\n").replace("|", separator);
+            assertThatThrownBy(() -> read("in.csv", bytes("id|t|u\n".replace("|", separator) + rows), "id"))
+                    .hasMessageStartingWith("line 2 has a quote");
+
+            assertThat(read("in.csv", bytes("'id'|t|u\n".replace("|", separator) + rows), "id"))
+                    .hasSize(1);
+            assertThat(read("in.csv", bytes("id|t|u\n0|'a|b'|c\n".replace("|", separator) + rows), "id"))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void norDoTheySwallowARowThatIsShort() {
+        assertThatThrownBy(() -> read("in.csv", bytes("id|t|u\n1|'Tis|one\n2|short\n3|5'|three\n"), "id"))
+                .hasMessageStartingWith("line 2 has a quote");
+    }
+
+    @Test
+    void aTabAtTheEdgeOfAHeaderGetsIntoNoKey() throws IOException {
+        assertThat(read("in.tsv", bytes("id\t\na\t\n"), "id")).containsExactly(document("a", "{'id':'a'}"));
+        assertThatThrownBy(() -> read("in.tsv", bytes("\tid\n0\ta\n"), "id")).hasMessageContaining("column 1");
+    }
+
+    @Property(seed = "1", tries = 100)
+    void noRecordComesFromAGzipWithAFlippedBit(
+            @ForAll @IntRange(min = 50, max = 2000) int at, @ForAll @IntRange(max = 7) int bit) throws IOException {
+        byte[] packed = gzip(bytes(IntStream.range(0, 20_000)
+                .mapToObj(id -> "{'id':" + id * 7919 + "}\n")
+                .collect(joining())));
+        packed[at] ^= (byte) (1 << bit);
+        Path file = Files.write(dir.resolve("in.gz"), packed);
+
+        int count = 0;
+        try (var source = DocumentSource.open(file, null, "id", null)) {
+            for (Line line = source.next(); line != null; line = source.next()) {
+                assertThat(line.document().key()).isEqualTo(String.valueOf(count++ * 7919));
+            }
+            assertThat(count).isEqualTo(20_000);
+        } catch (ExitCode.Stop stop) {
+            assertThat(stop).hasMessageContaining("gzip");
+            assertThat(count).isZero();
+        }
+    }
+
+    @Test
+    void aGzipFromAPipeIsCheckedFirstToo() throws Exception {
+        Path pipe = dir.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        byte[] packed = gzip(bytes((A + "\n").repeat(10_000)));
+        var copy =
+                new ProcessBuilder("cp", Files.write(dir.resolve("in"), packed).toString(), pipe.toString());
+
+        Process writer = copy.start();
+        assertThat(InputFile.read(pipe)).hasLineCount(10_000);
+        assertThat(writer.waitFor()).isZero();
+
+        packed[packed.length - 8] ^= 1;
+        Files.write(dir.resolve("in"), packed);
+        writer = copy.start();
+        assertThatThrownBy(() -> DocumentSource.open(pipe, null, "id", null).close())
+                .hasMessageContaining("gzip");
+        assertThat(writer.waitFor()).isZero();
     }
 
     @Test

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartialFileTest {
     @Test
@@ -27,6 +30,26 @@ class PartialFileTest {
 
         assertThat(file).hasContent("one two");
         assertThat(folder.toFile().list()).containsExactly("out.jsonl");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rw-------", "r--r-----", "rw-rw-rw-"})
+    void aFileKeepsItsModeEvenWhileItIsWritten(String mode, @TempDir Path folder) throws IOException {
+        Path file = Files.createFile(folder.resolve("out.jsonl"));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(mode));
+        try (var next = new PartialFile(file);
+                var both = Files.list(folder)) {
+            for (Path one : both.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(one)))
+                        .isEqualTo(mode);
+            }
+            next.write("new".getBytes(UTF_8));
+            next.finish();
+        }
+
+        assertThat(file).hasContent("new");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo(mode);
     }
 
     @Test
