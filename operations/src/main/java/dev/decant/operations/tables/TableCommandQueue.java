@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Where one server takes orders: one at a time for each table, each on fresh facts. */
 public final class TableCommandQueue {
@@ -139,8 +140,21 @@ public final class TableCommandQueue {
                         .thenApply(filed -> filed.filter(it -> isPast(facts, it)));
     }
 
+    /** What any site knows of an order. The facts come first, since they are filed before they are pruned. */
+    CompletableFuture<List<OrderState>> inEverySite(String table, Order order) {
+        return catalogAccess
+                .catalog()
+                .settle(table)
+                .thenCompose(facts -> catalogAccess
+                        .history()
+                        .findInAnySite(table, order.moveId())
+                        .thenApply(filed -> Stream.concat(facts.orders(), filed.stream())
+                                .filter(it -> it.rank().equals(order.rank()))
+                                .toList()));
+    }
+
     /** An order's file may get here before its facts do, and then it is not over, only unknown. */
-    private static boolean isPast(TableFacts facts, OrderState filed) {
+    static boolean isPast(TableFacts facts, OrderState filed) {
         return facts.orders().anyMatch(it -> it.rank().isAbove(filed.rank()));
     }
 
@@ -193,7 +207,7 @@ public final class TableCommandQueue {
         return name;
     }
 
-    static void checkShards(int shards) {
+    public static void checkShards(int shards) {
         if (shards < 1 || shards > MAX_SHARDS || Integer.bitCount(shards) != 1) {
             throw new RequestRefused(
                     RequestRefused.Kind.INVALID,

@@ -5,7 +5,6 @@ import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
-import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
@@ -245,36 +244,46 @@ public final class TableCommands {
         }
         requireSeparator(facts, creation.order().target().orElseThrow().separator());
         return statuses.ofTable(facts)
-                .thenApply(
-                        it -> new Created(creation.order().versionFloor() == 0 ? it : forRestore(it, creation), false));
+                .thenCompose(it ->
+                        creation.order().versionFloor() == 0 || it.primary().isEmpty()
+                                ? CompletableFuture.completedFuture(it)
+                                : forRestore(facts, it, creation))
+                .thenApply(it -> new Created(it, false));
     }
 
     /**
      * Creations that race make one table, and a rival may have taken writes before the floor was known. None has if this
      * creation gave the table its first primary: every site then had the floor before any of its servers could write.
      */
-    private TableStatus forRestore(TableStatus table, OrderState creation) {
-        if (table.primary().isEmpty()) {
-            return table;
+    private CompletableFuture<TableStatus> forRestore(TableFacts facts, TableStatus table, OrderState creation) {
+        requireNoRival(table, creation.reached(Step.PROMOTED), List.of(creation));
+        if (creation.isFirstStorage(settings.sites())) {
+            return CompletableFuture.completedFuture(table);
         }
-        List<Optional<Fact.Confirmed>> bySite = settings.sites().stream()
-                .map(site -> creation.confirmation(Step.MIRRORING, site))
-                .toList();
-        if (!creation.reached(Step.PROMOTED)
-                || bySite.stream()
-                        .flatMap(Optional::stream)
-                        .anyMatch(it -> !it.primary().isEmpty())) {
+        if (!creation.reached(Step.PURGED) && !TableCommandQueue.isPast(facts, creation)) {
+            // The promotion may get here before a third site's confirmation.
+            return CompletableFuture.completedFuture(new TableStatus(
+                    table.table(), Optional.empty(), table.storages(), table.move(), false, table.separator()));
+        }
+        // A site that has joined since never gives one. Whoever promoted the creation had all that there are.
+        return commandQueue.inEverySite(table.table().name(), creation.order()).thenApply(known -> {
+            requireNoRival(table, true, known);
+            return table;
+        });
+    }
+
+    private static void requireNoRival(TableStatus table, boolean isPromoted, List<OrderState> creation) {
+        if (!isPromoted
+                || creation.stream()
+                        .flatMap(it -> it.confirmations().stream())
+                        .anyMatch(it ->
+                                it.step() == Step.MIRRORING && !it.primary().isEmpty())) {
             throw new RequestRefused(
                     RequestRefused.Kind.CONFLICT,
                     "table-exists",
                     "another call created table %s at the same time; restore under another name"
                             .formatted(table.table().name()));
         }
-        // The promotion may get here before a third site's confirmation.
-        return bySite.stream().allMatch(Optional::isPresent)
-                ? table
-                : new TableStatus(
-                        table.table(), Optional.empty(), table.storages(), table.move(), false, table.separator());
     }
 
     private CompletableFuture<Created> existing(TableFacts facts, TableRequest request, String key) {
