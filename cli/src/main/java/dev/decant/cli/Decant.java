@@ -100,11 +100,6 @@ public final class Decant {
     private Decant() {}
 
     public static void main(String[] args) {
-        // The JVM has already replaced what the locale could not decode: going on would store another key or text.
-        if (Arrays.stream(args).anyMatch(arg -> arg.indexOf(0xFFFD) >= 0)) {
-            System.err.println("decant: an argument does not fit this locale's encoding. Try LC_ALL=C.UTF-8");
-            System.exit(ExitCode.USAGE.code());
-        }
         prepareTls();
         int exit = commandLine(args)
                 .setOut(new PrintWriter(System.out, true, UTF_8))
@@ -140,6 +135,12 @@ public final class Decant {
 
     /** A key such as {@code -h} or {@code -Vx3} reads as a call for help, and exit code 0 would say that it was written. */
     private static int run(ParseResult parsed) {
+        // The JVM has already replaced what the locale could not decode: going on would store another key or text.
+        if (parsed.originalArgs().stream().anyMatch(arg -> arg.indexOf(0xFFFD) >= 0)) {
+            throw new ParameterException(
+                    parsed.commandSpec().commandLine(),
+                    "an argument does not fit this locale's encoding. Try LC_ALL=C.UTF-8");
+        }
         for (ParseResult verb = parsed; verb != null; verb = verb.subcommand()) {
             if ((verb.isUsageHelpRequested() || verb.isVersionHelpRequested())
                     && !(verb.matchedPositionals().isEmpty() && verb.unmatched().isEmpty())) {

@@ -42,7 +42,7 @@ class ArchitectureTest {
             cluster      | cluster storage client server wire os mover store protocol
             upgrade      | upgrade cluster server wire operations mover store protocol
             lab          | lab cluster storage sim client server wire os operations mover store protocol
-            cli.verb     | cli.verb cli.file cli.terminal upgrade cluster client storage server wire mover store protocol
+            cli.verb     | cli.verb cli.file cli.terminal upgrade cluster client storage server wire operations.plan mover store protocol
             cli.file     | cli.file cli.terminal client
             cli.terminal | cli.terminal client
             """)

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator's day, typed against a real cluster. */
 @ExtendWith(SharedCluster.class)
@@ -158,6 +160,10 @@ class CommandLineIT {
         assertThat(primaryOf("undo:1").path("placement").asText()).isEqualTo("hot");
         assertThat(decant("batch status undo").out()).contains("rolled back");
 
+        assertThat(decant("apply %s --wait", plan).exits(FAILED).err()).contains("applied before");
+        assertThat(decant("batch watch undo").exits(FAILED).err()).contains("rolled back");
+        assertThat(decant("batch pause undo").exits(OK).err()).contains("changes nothing");
+
         decant("batch expire undo --yes --wait").exits(OK);
         assertThat(decant("table list undo:1").out()).containsPattern("hot/16 +[0-9.]+ k?B +1 ");
         assertThat(decant("doc get undo:1 k").exits(OK).out()).contains("after");
@@ -209,6 +215,89 @@ class CommandLineIT {
 
         assertThat(decant("table show twice").exits(OK).out())
                 .doesNotContain(first.at("/from/id").asText());
+    }
+
+    @Test
+    void aPlanThatIsAppliedAgainSucceedsOnlyWhileItsTablesAreThere() throws IOException {
+        decant("table create again --placement hot --shards 1").exits(OK);
+        Path plan = Files.writeString(folder.resolve("again.plan"), "again shards=2\n");
+        assertThat(decant("apply %s --wait", plan).exits(OK).err()).doesNotContain("applied before");
+        assertThat(decant("apply %s --wait", plan).exits(OK).err()).contains("applied before");
+
+        decant("move start again --shards 1 --wait").exits(OK);
+        for (String flags : List.of("", " --wait", " --dry-run")) {
+            assertThat(decant("apply %s" + flags, plan).exits(FAILED).err())
+                    .contains("applied before", "again is now on hot/1");
+        }
+    }
+
+    @Test
+    void aFeedThatIsNotThereIsNotCalledDeleted() {
+        assertThat(decant("feed delete serach --yes").exits(REFUSED).err()).contains("no feed serach");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "doc put dry there {} --if-absent",
+                "doc put dry there {} --if-match 00",
+                "doc put dry none {} --if-match *",
+                "doc put dry none {} --if-match * --if-absent",
+                "doc put dry none [1]",
+                "doc put dry none {} --ttl 0s",
+                "doc patch dry there {} --if-match 00",
+                "doc patch dry none {}",
+                "doc delete dry none --if-match * --yes",
+                "move start dry --shards 2 --retain 99999d",
+                "table create dry:2 --placement hot --shards 3",
+                "table create dry:2 --placement hot --key-separator 12345678901234567",
+                "table delete dry --retain 99999d --yes",
+                "feed create Dry",
+                "feed create dry --table-prefix other",
+                "feed delete none --yes",
+                "token create dry --role owner",
+                "token create dry --role reader --prefix Dry",
+                "token create dry --role reader --expires-in 400d",
+                "background hold 11m",
+                "background set --node-share 101",
+                "placement add Dry --ring hot",
+                "placement add dry --ring hot --profile lukewarm",
+                "repair start none",
+                "repair reopen none --yes",
+                "site retire us-east --yes"
+            })
+    void aDryRunRefusesWhatTheCommandDoes(String command) {
+        decant("table create dry --placement hot --shards 1").exits(OK);
+        decant("doc put dry there {}").exits(OK);
+        decant("feed create dry --table-prefix dry").exits(OK);
+        try {
+            decant(command).exits(REFUSED);
+            decant(command + " --dry-run").exits(REFUSED);
+        } finally {
+            decant("feed delete dry --yes").exits(OK);
+        }
+    }
+
+    @Test
+    void aDryRunPassesAConditionThatHolds() {
+        decant("table create wet --placement hot --shards 1").exits(OK);
+        String version = decant("doc put wet there {}").exits(OK).out().strip();
+
+        assertThat(decant("doc put wet there {} --if-match %s --dry-run", version)
+                        .exits(OK)
+                        .out())
+                .contains("Would replace");
+        assertThat(decant("doc put wet none {} --if-absent --ttl 1h --dry-run")
+                        .exits(OK)
+                        .out())
+                .contains("Would add");
+        decant("doc delete wet there --if-match * --dry-run").exits(OK);
+        decant("token create wet --role reader --prefix wet --expires-in 1d --rate 5 --dry-run")
+                .exits(OK);
+        decant("background set --max-rate 5MB/s --dry-run").exits(OK);
+        decant("placement add wet --ring hot --profile cold --dry-run").exits(OK);
+        decant("doc get wet there").exits(OK);
+        decant("doc get wet none").exits(REFUSED);
     }
 
     @Test

@@ -251,11 +251,13 @@ class ExitCodesTest {
     void aWaitForABatchFailsUnlessEveryMoveIsPromoted() throws IOException {
         Path plan = Files.writeString(folder.resolve("plan"), "t shards=2");
         String batch = "{'name':'b','state':'done','moves':{'total':2,'promoted':1},'progress':{},'problems':[]}";
-        answers("POST /v1/batches", "202 " + batch);
+        String begun = "202 {'name':'b','state':'running','moves':{'total':2,'waiting':2}}";
+        answers("POST /v1/batches", begun, begun, "202 " + batch);
         answers("GET /v1/batches/b", "200 " + batch, REVOKED);
 
         assertThat(decant("apply " + plan + " --wait").exits(FAILED).err()).contains("1 move not promoted");
         assertThat(decant("apply " + plan + " --wait").exits(FAILED).err()).contains("token-invalid");
+        assertThat(decant("apply " + plan).exits(FAILED).err()).contains("applied before", "1 move not promoted");
     }
 
     @Test

@@ -30,6 +30,7 @@ class UsageTest {
             backup S3:/bucket                                     | only local paths
             backup me@vault:day1                                  | only local paths
             backup vault:backups/day1                             | only local paths
+            backup nas:backups                                    | only local paths
             backup vault:                                         | only local paths
             backup \\\\vault\\share                               | only local paths
             deploy render t.yaml --out=                           | the path is empty
@@ -50,6 +51,22 @@ class UsageTest {
 
         assertThat(run.err()).contains(advice);
         assertThat(run.out()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "doc put t k {} --json --ttl 30, --ttl",
+        "doc put t k {} --ttl 30 --json, --ttl",
+        "table create t --json, --placement",
+        "tabel list --json, tabel",
+        "doc get t -h --json, take no arguments",
+        "doc get t \uFFFD --json, locale"
+    })
+    void aMistakeIsJsonToo(String command, String cause) {
+        Run run = Run.of(command.split(" ")).exits(ExitCode.USAGE);
+
+        assertThat(run.json().at("/error/detail").asText()).contains(cause);
+        assertThat(run.json().at("/exit").asInt()).isEqualTo(ExitCode.USAGE.code());
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -48,6 +49,10 @@ public final class FailureMessages {
         command.getErr().println("decant: " + mistake.getMessage());
         UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
         command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        // The parser may have stopped before it came to that flag.
+        if (Arrays.stream(args).takeWhile(arg -> !arg.equals("--")).anyMatch(arg -> arg.matches("--json(=true)?"))) {
+            showAsJson(new Failure(ExitCode.USAGE, mistake.getMessage()), command);
+        }
         return ExitCode.USAGE.code();
     }
 
@@ -61,12 +66,17 @@ public final class FailureMessages {
         if (System.getenv("DECANT_DEBUG") != null || isABug(thrown)) {
             thrown.printStackTrace(command.getErr());
         }
-        if (command.getParseResult().hasMatchedOption("--json")
-                && !command.getOut().checkError()) {
-            record Report(int exit, Failure error) {}
-            terminal.show(new Report(failure.exit().code(), failure), Report::toString);
+        if (command.getParseResult().hasMatchedOption("--json")) {
+            showAsJson(failure, command);
         }
         return failure.exit().code();
+    }
+
+    private static void showAsJson(Failure failure, CommandLine command) {
+        record Report(int exit, Failure error) {}
+        if (!command.getOut().checkError()) {
+            new Terminal(command, true).show(new Report(failure.exit().code(), failure), Report::toString);
+        }
     }
 
     /** For a command that has changed something, and so can no longer end as refused. */

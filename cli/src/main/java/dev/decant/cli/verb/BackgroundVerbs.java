@@ -2,6 +2,7 @@ package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Background;
+import dev.decant.server.api.RequestRules;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +26,7 @@ public final class BackgroundVerbs {
     void hold(
             @Parameters(paramLabel = "DURATION", description = "At most 10m. 0s ends a hold.") Duration length,
             @Mixin ChangeSession change) {
+        change.rehearse(() -> RequestRules.hold(length));
         if (change.proceedsTo("hold this site's background work")) {
             change.show(change.client().background().hold(length).execute(), BackgroundVerbs::describe);
         }
@@ -49,6 +51,7 @@ public final class BackgroundVerbs {
                     Duration finishWithin,
             @Mixin ChangeSession change) {
         var wanted = new Background.Wanted(rate(least), rate(most), share, finishWithin);
+        change.rehearse(() -> RequestRules.limits(rate(least), rate(most), share, finishWithin));
         if (change.proceedsTo("replace the limits on background work")) {
             change.show(change.client().background().set(wanted).execute(), BackgroundVerbs::describe);
         }

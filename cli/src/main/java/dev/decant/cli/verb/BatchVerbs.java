@@ -36,7 +36,7 @@ public final class BatchVerbs {
 
     @Command(description = "Stop its moves where they are.")
     void pause(@Parameters(paramLabel = "BATCH", description = "Its name.") String name, @Mixin ChangeSession change) {
-        if (change.proceedsTo("pause " + unfinishedMoves(change, name))) {
+        if (change.proceedsTo("pause " + movesToSteer(change, name))) {
             change.show(batches(change).pause(name).execute(), BatchText::details);
         }
     }
@@ -46,7 +46,7 @@ public final class BatchVerbs {
             @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
             @Mixin ProgressWatcher.IfAsked watch,
             @Mixin ChangeSession change) {
-        if (change.proceedsTo("resume " + unfinishedMoves(change, name))) {
+        if (change.proceedsTo("resume " + movesToSteer(change, name))) {
             report(change, watch, batches(change).resume(name).execute());
         }
     }
@@ -56,7 +56,7 @@ public final class BatchVerbs {
             @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
             @Mixin ProgressWatcher.IfAsked watch,
             @Mixin ChangeSession.Destructive change) {
-        if (change.proceedsTo("cancel " + unfinishedMoves(change, name) + ", and erase what they have copied")) {
+        if (change.proceedsTo("cancel " + movesToSteer(change, name) + ", and erase what they have copied")) {
             Batch batch = batches(change).cancel(name).execute();
             change.show(watch.isAsked() ? follow(change, watch, name) : batch, BatchText::details);
         }
@@ -67,8 +67,8 @@ public final class BatchVerbs {
             @Parameters(paramLabel = "BATCH", description = "Its name.") String name,
             @Mixin ProgressWatcher.IfAsked watch,
             @Mixin ChangeSession.Destructive change) {
-        if (change.proceedsTo(
-                "roll back " + promotedMoves(change, name) + ", and cancel " + unfinishedMoves(change, name))) {
+        if (change.proceedsTo("roll back " + promotedMoves(change, name) + ", and cancel "
+                + unfinishedMoves(batches(change).get(name).execute()))) {
             new SweptBatch(change, batches(change).rollBack(name).execute()).reportRollback(watch);
         }
     }
@@ -82,6 +82,14 @@ public final class BatchVerbs {
                 + ", and give up their rollback")) {
             new SweptBatch(change, batches(change).expire(name).execute()).reportExpiry(watch);
         }
+    }
+
+    private static String movesToSteer(CommandSession session, String name) {
+        Batch batch = batches(session).get(name).execute();
+        if (batch.hasEnded()) {
+            session.terminal().note("Batch " + name + " is " + batch.state() + " already, so this changes nothing.");
+        }
+        return unfinishedMoves(batch);
     }
 
     private static String promotedMoves(CommandSession session, String name) {
@@ -103,15 +111,17 @@ public final class BatchVerbs {
         if (missed > 0) {
             throw ExitCode.FAILED.because("the batch ended with " + Units.count(missed, "move") + " not promoted");
         }
+        if (batch.rolledBack() > 0) {
+            throw ExitCode.FAILED.because("the batch has been rolled back");
+        }
     }
 
     private static Batch follow(CommandSession session, ProgressWatcher watch, String name) {
         return watch.until(session.terminal(), batches(session).get(name), Batch::hasEnded, BatchText::reading);
     }
 
-    private static String unfinishedMoves(CommandSession session, String name) {
-        Batch.Counts moves = batches(session).get(name).execute().moves();
-        return Units.count(moves.waiting() + moves.moving(), "unfinished move") + " of " + name;
+    private static String unfinishedMoves(Batch batch) {
+        return Units.count(batch.moves().waiting() + batch.moves().moving(), "unfinished move") + " of " + batch.name();
     }
 
     private static Batches batches(CommandSession session) {

@@ -1,5 +1,9 @@
 package dev.decant.cli.verb;
 
+import dev.decant.cli.terminal.ExitCode;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.server.api.RequestRules;
+import dev.decant.server.http.Problem;
 import picocli.CommandLine.Option;
 
 /** The session of a verb that changes something. */
@@ -15,6 +19,23 @@ class ChangeSession extends CommandSession {
 
     final boolean isDryRun() {
         return dryRun;
+    }
+
+    /** In a dry run, these stand in for what the server would check. They may use {@link RequestRules}. */
+    final void rehearse(Runnable checks) {
+        if (dryRun) {
+            try {
+                checks.run();
+            } catch (Problem | RequestRefused | IllegalArgumentException refused) {
+                throw ExitCode.REFUSED.because(refused.getMessage());
+            }
+        }
+    }
+
+    static void refuseIf(boolean isSo, String why) {
+        if (isSo) {
+            throw ExitCode.REFUSED.because(why);
+        }
     }
 
     /**

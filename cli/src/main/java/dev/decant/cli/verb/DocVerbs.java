@@ -1,5 +1,7 @@
 package dev.decant.cli.verb;
 
+import static dev.decant.cli.verb.ChangeSession.refuseIf;
+
 import dev.decant.cli.file.InputFile;
 import dev.decant.cli.file.LocalPath;
 import dev.decant.cli.terminal.ExitCode;
@@ -8,10 +10,13 @@ import dev.decant.client.Documents;
 import dev.decant.client.KeyOrder;
 import dev.decant.client.Tables;
 import dev.decant.client.WriteOptions;
+import dev.decant.protocol.rounds.Change;
+import dev.decant.server.api.RequestRules;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,15 +131,14 @@ public final class DocVerbs {
             throws IOException {
         Documents documents = which.forWriting(change);
         String text = which.read();
+        var options = new WriteOptions(expected.version, ifAbsent, ttl);
         if (change.isDryRun()) {
+            change.rehearse(() -> checkWrite(Change.Kind.PUT, documents, which, text, options));
             change.proceedsTo((documents.get(which.key).execute().isPresent() ? "replace " : "add ") + which);
         } else {
             change.show(
                     new Written(
-                            which.key,
-                            documents
-                                    .put(which.key, text, new WriteOptions(expected.version, ifAbsent, ttl))
-                                    .execute()),
+                            which.key, documents.put(which.key, text, options).execute()),
                     Written::version);
         }
     }
@@ -143,6 +147,7 @@ public final class DocVerbs {
     void patch(@Mixin WithBody which, @Mixin Expected expected, @Mixin ChangeSession change) throws IOException {
         Documents documents = which.forWriting(change);
         String text = which.read();
+        change.rehearse(() -> checkWrite(Change.Kind.PATCH, documents, which, text, expected.options()));
         if (change.proceedsTo("patch " + which)) {
             change.show(
                     new Written(
@@ -155,6 +160,7 @@ public final class DocVerbs {
     @Command(description = "Delete a document, and print the version of the deletion.")
     void delete(@Mixin Which which, @Mixin Expected expected, @Mixin ChangeSession.Destructive change) {
         Documents documents = which.forWriting(change);
+        change.rehearse(() -> checkWrite(Change.Kind.DELETE, documents, which, null, expected.options()));
         if (change.proceedsTo("delete " + which)) {
             change.show(
                     new Written(
@@ -235,6 +241,21 @@ public final class DocVerbs {
         } else {
             export.to(file, session.terminal());
             session.show(tally.total(), done -> "Exported " + done + ".");
+        }
+    }
+
+    private static void checkWrite(
+            Change.Kind kind, Documents documents, Which which, @Nullable String text, WriteOptions options) {
+        String expected = options.version();
+        RequestRules.write(kind, which.key, text, expected, options.onlyIfAbsent(), options.ttl());
+        Optional<String> found = documents.get(which.key).execute().map(Document::version);
+        if (found.isEmpty()) {
+            refuseIf(expected != null || kind == Change.Kind.PATCH, "there is no document " + which);
+        } else {
+            refuseIf(options.onlyIfAbsent(), "there is a document " + which + " already");
+            refuseIf(
+                    expected != null && !expected.equals("*") && !expected.equals(found.get()),
+                    which + " has another version, " + found.get());
         }
     }
 

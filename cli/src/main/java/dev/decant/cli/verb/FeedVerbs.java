@@ -1,10 +1,14 @@
 package dev.decant.cli.verb;
 
+import static dev.decant.cli.verb.ChangeSession.refuseIf;
+
 import dev.decant.cli.terminal.Columns;
 import dev.decant.client.Feeds;
+import dev.decant.server.api.RequestRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
@@ -34,6 +38,12 @@ public final class FeedVerbs {
                             description = "Only tables whose names begin so (default: all).")
                     String prefix,
             @Mixin ChangeSession change) {
+        change.rehearse(() -> {
+            RequestRules.feed(name, prefix);
+            find(change, name)
+                    .map(Feeds.Feed::tablePrefix)
+                    .ifPresent(has -> refuseIf(!has.equals(prefix), "feed " + name + " exists, for " + tablesOf(has)));
+        });
         if (change.proceedsTo("create feed " + name + " of " + tablesOf(prefix))) {
             change.show(
                     change.client().feeds().create(name, prefix).execute(),
@@ -121,10 +131,17 @@ public final class FeedVerbs {
     void delete(
             @Parameters(paramLabel = "FEED", description = "The feed's name.") String name,
             @Mixin ChangeSession.Destructive change) {
+        refuseIf(find(change, name).isEmpty(), "this site has no feed " + name + ". See: decant feed list");
         if (change.proceedsTo("delete feed " + name + " with the changes that it has yet to report")) {
             change.client().feeds().delete(name).execute();
             change.show(Map.of("deleted", name), deleted -> "Deleted feed " + name + ".");
         }
+    }
+
+    private static Optional<Feeds.Feed> find(CommandSession session, String name) {
+        return session.client().feeds().list().execute().stream()
+                .filter(it -> it.name().equals(name))
+                .findFirst();
     }
 
     private static String tablesOf(String prefix) {

@@ -75,7 +75,7 @@ public final class MoveVerbs {
             throw ExitCode.USAGE.because("give --placement, --shards or both");
         }
         if (change.isDryRun()) {
-            change.show(rehearse(change, table, placement, shards, collect), BatchText::preview);
+            change.show(rehearse(change, table, placement, shards, retain, collect), BatchText::preview);
             return;
         }
         var request = new MoveRequest(placement, shards, retain, hold, collect);
@@ -204,12 +204,13 @@ public final class MoveVerbs {
 
     /** The server checks it as a plan of one line. A plan may leave a table where it is, but a move may not. */
     private static Preview rehearse(
-            CommandSession session, String table, String placement, Integer shards, Duration collect) {
-        String plan = "%s%s%s%s"
+            CommandSession session, String table, String placement, Integer shards, Duration retain, Duration collect) {
+        String plan = "%s%s%s%s%s"
                 .formatted(
                         table,
                         placement == null ? "" : " placement=" + placement,
                         shards == null ? "" : " shards=" + shards,
+                        retain == null ? "" : " retain=" + retain.toMillis() + "ms",
                         collect == null ? "" : " collect=" + collect.toMillis() + "ms");
         try {
             // Under a name of its own, or it would be taken for an earlier batch of the same line.

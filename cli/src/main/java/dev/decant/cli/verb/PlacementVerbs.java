@@ -4,6 +4,7 @@ import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Placements.Placement;
+import dev.decant.server.api.RequestRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,7 +50,7 @@ public final class PlacementVerbs {
                     List<String> sites,
             @Mixin ChangeSession change) {
         var placements = change.client().placements();
-
+        change.rehearse(() -> RequestRules.placement(name, ring, profile, sites));
         if (change.proceedsTo("add the " + profile + " placement " + name + " on ring " + ring
                 + (sites == null ? "" : " in " + String.join(", ", sites)))) {
             change.show(

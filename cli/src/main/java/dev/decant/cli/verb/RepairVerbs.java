@@ -38,6 +38,10 @@ public final class RepairVerbs {
             @Mixin ProgressWatcher.IfAsked watch,
             @Mixin ChangeSession change) {
         var repairs = change.client().repairs();
+        if (tables != null) {
+            change.rehearse(
+                    () -> tables.forEach(it -> change.client().tables().get(it).execute()));
+        }
         if (!change.proceedsTo("repair " + (tables == null ? "all tables" : String.join(", ", tables)))) {
             return;
         }
@@ -72,6 +76,7 @@ public final class RepairVerbs {
     void reopen(
             @Parameters(paramLabel = "TABLE", description = "The table.") String table,
             @Mixin ChangeSession.Destructive change) {
+        change.rehearse(() -> change.client().tables().get(table).execute());
         if (change.proceedsTo("give up the documents of " + table + " that no site has any more")) {
             change.show(
                     new Reopened(table, change.client().repairs().reopen(table).execute()), Reopened::toString);

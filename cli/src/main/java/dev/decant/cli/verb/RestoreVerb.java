@@ -178,7 +178,8 @@ public final class RestoreVerb implements Callable<Void> {
                         .filter(attempt -> hasCreated(attempt, saved, table))
                         .map(attempt -> new Target(table, attempt))
                         .findFirst()
-                        .orElseThrow(() -> inUse(table, "exists")));
+                        .orElseThrow(() -> ExitCode.REFUSED.because(
+                                "table " + table.name() + " exists. Delete it, or give --table and --as")));
     }
 
     /** The cluster knows: for a table that is there, only the key that created it is taken. */
@@ -201,7 +202,9 @@ public final class RestoreVerb implements Callable<Void> {
     /** The same command again may be a repeat that missed the end, or a wish for documents that have been lost since. */
     private void requireUnchanged(SavedTable saved, Table table) throws IOException {
         if (!holds(table, backup.partsOf(saved), List.of())) {
-            throw inUse(table, "was restored before, and now differs from the backup");
+            throw ExitCode.REFUSED.because("table " + table.name()
+                    + " was restored before, and now differs from the backup, as it does after any write or expiry."
+                    + " To get the backup's documents beside it, give --table and --as");
         }
     }
 
@@ -225,10 +228,6 @@ public final class RestoreVerb implements Callable<Void> {
     private static long hashOf(Document document) {
         String digest = ChecksummedLog.sha256((document.version() + document.key()).getBytes(UTF_8));
         return HexFormat.fromHexDigitsToLong(digest, 0, 16);
-    }
-
-    private static ExitCode.Stop inUse(Table table, String how) {
-        return ExitCode.REFUSED.because("table " + table.name() + " " + how + ". Delete it, or give --table and --as");
     }
 
     /** So that a missing one leaves no empty tables behind. The first creation checks its own, if there is no other. */

@@ -1,5 +1,6 @@
 package dev.decant.cli.verb;
 
+import static dev.decant.cli.verb.ChangeSession.refuseIf;
 import static java.util.stream.Collectors.joining;
 
 import dev.decant.cli.terminal.Columns;
@@ -86,6 +87,8 @@ public final class SiteVerbs {
         if (!leaving.stream().map(Sites.Member::name).toList().containsAll(names)) {
             throw ExitCode.REFUSED.because("there is no such site. `decant site list` names them");
         }
+        change.rehearse(() -> refuseIf(
+                names.contains(client.status().execute().site()), "a site cannot retire itself: ask one that remains"));
         String losses = Stream.concat(
                         leaving.stream().map(SiteVerbs::atRisk),
                         leaving.stream().flatMap(SiteVerbs::hosted))

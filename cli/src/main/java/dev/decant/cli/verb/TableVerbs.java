@@ -12,6 +12,7 @@ import dev.decant.client.Shape;
 import dev.decant.client.Storage;
 import dev.decant.client.Table;
 import dev.decant.client.Tables;
+import dev.decant.server.api.RequestRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ public final class TableVerbs {
         var tables = change.client().tables();
         var shape = new Shape(placement, shards);
         if (change.isDryRun()) {
+            change.rehearse(() -> RequestRules.table(shards, separator));
             find(change, name).execute().ifPresent(it -> requireSeparator(it, separator, ExitCode.REFUSED));
             change.proceedsTo(rehearseCreation(change, name, shape));
             return;
@@ -111,6 +113,7 @@ public final class TableVerbs {
             @Mixin ChangeSession.Destructive change) {
         var tables = change.client().tables();
         Table table = tables.get(name).execute();
+        change.rehearse(() -> RequestRules.retention(retain));
         String retained = Units.seconds(retain.toSeconds());
         if (!change.proceedsTo("delete table " + name + ", and erase its documents for good after " + retained)) {
             return;
@@ -140,7 +143,7 @@ public final class TableVerbs {
 
     private static String rehearseCreation(CommandSession session, String name, Shape shape) {
         if (session.client().placements().list().execute().stream()
-                .noneMatch(p -> p.name().equals(shape.placement()))) {
+                .noneMatch(p -> p.name().equals(shape.placement()) && p.state().equals("ready"))) {
             throw ExitCode.REFUSED.because("there is no placement " + shape.placement());
         }
         Optional<Shape> present =

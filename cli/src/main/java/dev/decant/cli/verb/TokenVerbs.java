@@ -1,10 +1,12 @@
 package dev.decant.cli.verb;
 
+import static dev.decant.cli.verb.ChangeSession.refuseIf;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Tokens.Token;
+import dev.decant.server.api.RequestRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -60,6 +62,12 @@ public final class TokenVerbs {
             throw ExitCode.USAGE.because("the prefix is empty. For all tables, leave --prefix out");
         }
         var tokens = change.client().tokens();
+        change.rehearse(() -> {
+            RequestRules.token(name, role, prefix, lifetime, rate);
+            refuseIf(
+                    tokens.list().execute().stream().anyMatch(it -> isValidAs(name, it)),
+                    "there is a token named " + name);
+        });
         if (change.proceedsTo("create the " + role + " token " + name + " for " + reach(prefix))) {
             Token token = tokens.create(name, role, prefix, lifetime, rate).execute();
             change.terminal().note("Created token " + token.id() + ". Keep it now: only its hash is stored.");
@@ -78,8 +86,7 @@ public final class TokenVerbs {
             @Mixin ChangeSession.Destructive change) {
         var tokens = change.client().tokens();
         List<Token> named = tokens.list().execute().stream()
-                .filter(token -> token.id().equals(which)
-                        || (token.name().equals(which) && state(token).equals(VALID)))
+                .filter(token -> token.id().equals(which) || isValidAs(which, token))
                 .toList();
         if (named.size() != 1) {
             throw ExitCode.REFUSED.because(
@@ -89,6 +96,10 @@ public final class TokenVerbs {
         if (change.proceedsTo("revoke the " + token.role() + " token " + token.name() + " for good")) {
             change.show(tokens.revoke(token.id()).execute(), TokenVerbs::revocation);
         }
+    }
+
+    private static boolean isValidAs(String name, Token token) {
+        return token.name().equals(name) && state(token).equals(VALID);
     }
 
     private static String revocation(Token token) {

@@ -154,7 +154,10 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements Rou
     }
 
     private static String nameIn(ApiCall call) {
-        String name = call.path("name");
+        return checkedName(call.path("name"));
+    }
+
+    static String checkedName(String name) {
         if (!NAME.matcher(name).matches()) {
             throw Problem.invalid("invalid-feed", "a feed's name must match " + NAME);
         }

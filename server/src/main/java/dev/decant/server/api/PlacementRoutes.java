@@ -94,16 +94,21 @@ public record PlacementRoutes(PlanCommands plans, Function<Placement, Completabl
 
     /** Its groups come first, as any process may use the placement once it has heard of it. */
     private CompletableFuture<Reply> add(ApiCall call) {
-        if (!call.path("name").matches(Placement.NAME)) {
-            throw Problem.invalid("invalid-placement", "a placement's name must match " + Placement.NAME);
-        }
-        Placement wanted = call.body(Wanted.class).named(call.path("name"));
+        String name = checkedName(call.path("name"));
+        Placement wanted = call.body(Wanted.class).named(name);
         PlacementRegistry placements = plans.placements();
         return placements
                 .requireCompatible(wanted)
                 .thenCompose(compatible -> prepare.apply(wanted))
                 .thenCompose(placements::add)
                 .thenCompose(added -> accepted(wanted));
+    }
+
+    static String checkedName(String name) {
+        if (!name.matches(Placement.NAME)) {
+            throw Problem.invalid("invalid-placement", "a placement's name must match " + Placement.NAME);
+        }
+        return name;
     }
 
     private CompletableFuture<Reply> remove(ApiCall call) {

@@ -63,6 +63,11 @@ public final class ApiCall {
         return Authorizer.requireTable(grant(), name);
     }
 
+    /** Refuses a name that no table can have. */
+    public static String tableName(String name) {
+        return Authorizer.requireName(name);
+    }
+
     public Optional<String> query(String name) {
         return target().parameter(name);
     }

@@ -68,10 +68,15 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
         }
     }
 
-    static String requireTable(Grant grant, @Nullable String name) {
+    static String requireName(@Nullable String name) {
         if (name == null || !TABLE_NAME.matcher(name).matches()) {
             throw Problem.invalid("invalid-table", "a table's name must match " + TABLE_NAME);
         }
+        return name;
+    }
+
+    static String requireTable(Grant grant, @Nullable String given) {
+        String name = requireName(given);
         if (!grant.covers(name)) {
             throw forbidden("this token is only for tables whose names begin with " + grant.prefix());
         }
