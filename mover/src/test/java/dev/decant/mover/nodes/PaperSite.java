@@ -94,6 +94,7 @@ final class PaperSite {
                                         false,
                                         bytes.get(it.id().group()),
                                         unmet.getOrDefault(it.node(), List.of()),
+                                        false,
                                         false),
                                 Collectors.toList())));
         Map<String, NodeCalls.Report> reports = new HashMap<>();

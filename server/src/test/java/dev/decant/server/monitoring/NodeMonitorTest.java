@@ -34,7 +34,8 @@ class NodeMonitorTest {
                             new NodeCalls.Report(
                                     node,
                                     waitingFor,
-                                    List.of(new NodeCalls.ReplicaReport(id, waitingFor, false, 0, List.of(), false)),
+                                    List.of(new NodeCalls.ReplicaReport(
+                                            id, waitingFor, false, 0, List.of(), false, false)),
                                     0,
                                     0,
                                     0,

@@ -300,4 +300,18 @@ class MachinesTest {
         store.ask(role -> role.nodes().add(node.self()).thenCompose(role.nodes()::order));
         return node;
     }
+
+    @Test
+    void aNodeDoesNotStopWhileANeighboursDiskIsFull() {
+        StoreWorld site = new StoreWorld(1, "east");
+        site.create("t", "hot", 1);
+        site.world().runFor(ofSeconds(10));
+        site.node("east-hot1").drive().setFull(true);
+        CompletableFuture<Void> mayStop = site.node("east-hot2").node().awaitSafeStop(obstacle -> {});
+        site.world().runFor(ofSeconds(10));
+        assertThat(mayStop).isNotDone();
+        site.node("east-hot1").drive().setFull(false);
+        site.world().runFor(ofSeconds(10));
+        assertThat(mayStop).isCompleted();
+    }
 }

@@ -116,6 +116,7 @@ public final class NodeCalls {
      * @param hasFailed whether that is its disk, so that it is not even catching up
      * @param bytes what it takes of the disk
      * @param unmet the seats of its site of which it knows no term. None while its disk is closed
+     * @param isFull whether it refuses rows for want of room
      */
     public record ReplicaReport(
             @Tag(1) ReplicaId id,
@@ -123,7 +124,8 @@ public final class NodeCalls {
             @Tag(3) boolean hasFailed,
             @Tag(4) long bytes,
             @Tag(64) List<Integer> unmet,
-            @Tag(65) boolean isVoting) {
+            @Tag(65) boolean isVoting,
+            @Tag(80) boolean isFull) {
         /** Earlier releases say so only by waiting for nothing. */
         public boolean votes() {
             return isVoting || waitingFor.isEmpty();

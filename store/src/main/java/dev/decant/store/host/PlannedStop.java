@@ -89,6 +89,9 @@ final class PlannedStop {
                                     if (report.votesIn(other.id())
                                             && voters.add(other)
                                             && report.isReadyIn(other.id())
+                                            && report.of(other.id())
+                                                    .filter(NodeCalls.ReplicaReport::isFull)
+                                                    .isEmpty()
                                             && !report.isStopping()) {
                                         staying.add(other);
                                     }
@@ -100,7 +103,7 @@ final class PlannedStop {
                             store.directory().doubt(self.id().group());
                             throw new Unavailable("node " + other.node().name()
                                     + (voters.contains(other)
-                                            ? " is stopping too, or is copying shards that it missed"
+                                            ? " is stopping too, has a full disk, or is copying shards that it missed"
                                             : " does not vote"));
                         }
                     }

@@ -160,6 +160,11 @@ public final class StoreNode implements Network.Service {
                                 .replica()
                                 .current()
                                 .filter(run -> run.voice().voting())
+                                .isPresent(),
+                        it.getValue()
+                                .replica()
+                                .current()
+                                .filter(run -> !run.hasRoom())
                                 .isPresent()))
                 .toList();
         String waitingFor = reports.stream()

@@ -3,6 +3,7 @@ package dev.decant.store.quorum;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
@@ -11,10 +12,10 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.call.ReplicaCalls.Found;
 import dev.decant.store.format.Group;
-import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
 import java.util.ArrayList;
@@ -31,9 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * A storage's rows, at this site's quorum. A read returns all that was written or read at that quorum before it was called.
@@ -43,6 +42,7 @@ public final class QuorumRows {
     private static final int CALLS_AT_ONCE = 8;
     private static final int SHARED_ITEMS = 256;
 
+    private final ProtocolLoop loop;
     private final Quorums quorums;
     private final StoreLimits limits;
     private final LargeReads largeReads;
@@ -52,6 +52,7 @@ public final class QuorumRows {
 
     public QuorumRows(ProtocolLoop loop, Quorums quorums, StoreLimits limits) {
         this.largeReads = new LargeReads(loop, limits);
+        this.loop = loop;
         this.quorums = quorums;
         this.limits = limits;
         this.reads = new SharedTrips<>(loop, Math.min(limits.keysAtOnce(), SHARED_ITEMS), this::readEach);
@@ -76,7 +77,7 @@ public final class QuorumRows {
         return wanted -> byKey.computeIfAbsent(
                 wanted,
                 key -> found.thenCompose(all -> all.reaches(key)
-                        ? reconcile(shard, all.about(key)).thenApply(QuorumRows::onlyRow)
+                        ? reconcile(shard, List.of(key), all.about(key)).thenApply(QuorumRows::onlyRow)
                         : readAlone(shard, key)));
     }
 
@@ -98,11 +99,12 @@ public final class QuorumRows {
                         bytes = Math.max(bytes, answer.body().tooLargeBytes());
                     }
                     return bytes == 0
-                            ? reconcile(shard, quorum)
+                            ? reconcile(shard, List.of(key), quorum)
                             : largeReads.inTurn(
                                     shard.storage(),
                                     bytes,
-                                    () -> ask(shard, List.of(key), 0).thenCompose(whole -> reconcile(shard, whole)));
+                                    () -> ask(shard, List.of(key), 0)
+                                            .thenCompose(whole -> reconcile(shard, List.of(key), whole)));
                 })
                 .thenApply(QuorumRows::onlyRow);
     }
@@ -199,7 +201,12 @@ public final class QuorumRows {
                         ReplicaCalls.SCAN,
                         new ReplicaCalls.Scan(shard, own, limit, false),
                         new ReplicaCalls.Scan(shard, own, limit, true))
-                .thenCompose(quorum -> reconcile(shard, quorum, span.descending()))
+                .thenCompose(quorum -> reconcile(
+                        shard,
+                        quorum,
+                        span.descending(),
+                        ReplicaCalls.SCAN,
+                        new ReplicaCalls.Scan(shard, own, limit, false)))
                 .thenApply(found -> new KeyPage(found.rows(), found.next().orElse(own.end())));
     }
 
@@ -219,7 +226,7 @@ public final class QuorumRows {
                                     ReplicaCalls.READ,
                                     new ReplicaCalls.Read(shard, asked, false),
                                     new ReplicaCalls.Read(shard, asked, true))
-                            .thenCompose(quorum -> reconcile(shard, quorum))
+                            .thenCompose(quorum -> reconcile(shard, asked, quorum))
                             .thenAccept(found -> {
                                 rows.addAll(found.rows());
                                 answered[0] += found.next().map(asked::indexOf).orElse(asked.size());
@@ -228,16 +235,39 @@ public final class QuorumRows {
                 .thenApply(read -> answered[0] < keys.size() ? Optional.empty() : Optional.of(rows));
     }
 
-    private CompletableFuture<Found> reconcile(Shard shard, List<Answer<Found>> quorum) {
-        return reconcile(shard, quorum, false);
+    private CompletableFuture<Found> reconcile(Shard shard, List<Key> keys, List<Answer<Found>> quorum) {
+        return reconcile(shard, quorum, false, ReplicaCalls.READ, new ReplicaCalls.Read(shard, keys, false));
     }
 
-    /** Merges the answers up to where the shorter ends. */
-    private CompletableFuture<Found> reconcile(Shard shard, List<Answer<Found>> quorum, boolean descending) {
+    /**
+     * Once two disks are full, every write fails, and lands on the third alone. No quorum can be given such a row, so the read is made
+     * again without each of its two replicas in turn. A failure that took long was none of that, and is not waited for twice more.
+     */
+    private <Q extends Record> CompletableFuture<Found> reconcile(
+            Shard shard, List<Answer<Found>> quorum, boolean descending, Call<Q, Found> call, Q request) {
+        long began = loop.nanos();
+        CompletableFuture<Found> found = merge(shard, quorum, descending);
+        for (Answer<Found> leftOut : quorum.size() > 1 ? quorum : List.<Answer<Found>>of()) {
+            found = found.exceptionallyCompose(failure -> Async.cause(failure) instanceof Unavailable
+                            && loop.nanos() - began < limits.probeEvery().toNanos()
+                    ? quorums.askAllBut(leftOut.from(), Async.cause(failure), call, request)
+                            .thenCompose(others -> merge(shard, others, descending))
+                    : CompletableFuture.failedFuture(failure));
+        }
+        return found;
+    }
+
+    /** A page that ascends ends before its next key, and one that descends ends with it. */
+    private static Predicate<Key> pageUpTo(Optional<Key> next, boolean descending) {
+        return key -> next.isEmpty() || (key.compareTo(next.get()) < 0) != descending;
+    }
+
+    /** Merges the answers up to where the shorter ends, or to where a page of the rows that they showed only heads of does. */
+    private CompletableFuture<Found> merge(Shard shard, List<Answer<Found>> quorum, boolean descending) {
         Comparator<Key> order = descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
         Optional<Key> next =
                 quorum.stream().flatMap(it -> it.body().next().stream()).min(order);
-        Predicate<Key> isInPage = key -> next.isEmpty() || (key.compareTo(next.get()) < 0) != descending;
+        Predicate<Key> isInPage = pageUpTo(next, descending);
         Map<Key, Row> merged = new TreeMap<>(order);
         List<List<RowHead>> held = new ArrayList<>(quorum.size());
         for (Answer<Found> answer : quorum) {
@@ -255,45 +285,43 @@ public final class QuorumRows {
             }
             held.add(heads);
         }
-        Supplier<Found> page = () -> new Found(List.copyOf(merged.values()), List.of(), next);
         if (held.get(0).equals(held.get(held.size() - 1))
                 && merged.size() == held.get(0).size()) {
-            return CompletableFuture.completedFuture(page.get());
+            return CompletableFuture.completedFuture(new Found(List.copyOf(merged.values()), List.of(), next));
         }
-        List<Integer> each = IntStream.range(0, quorum.size()).boxed().toList();
-        return Async.forEach(each, 1, i -> fetch(shard, quorum.get(i).from(), held.get(i), merged))
-                .thenCompose(fetched -> writeBack(shard, held, merged.values()))
-                .thenApply(written -> page.get());
+        List<Key> lacking = held.stream()
+                .flatMap(List::stream)
+                .filter(head -> !merged.containsKey(head.key())
+                        || !merged.get(head.key()).head().covers(head))
+                .map(RowHead::key)
+                .distinct()
+                .sorted(order)
+                .toList();
+        return fetch(shard, quorum.get(0).from().site(), lacking, merged).thenCompose(count -> {
+            Optional<Key> end =
+                    count == lacking.size() ? next : Optional.of(lacking.get(descending ? count - 1 : count));
+            merged.keySet().removeIf(pageUpTo(end, descending).negate());
+            return writeBack(shard, held, merged.values())
+                    .thenApply(written -> new Found(List.copyOf(merged.values()), List.of(), end));
+        });
     }
 
-    /** Gets the rows of which a replica has shown only heads that are news. */
-    private CompletableFuture<Void> fetch(Shard shard, Holder from, List<RowHead> heads, Map<Key, Row> merged) {
-        Predicate<RowHead> isLacking = head -> !merged.containsKey(head.key())
-                || !merged.get(head.key()).head().covers(head);
-        List<RowHead> lacking = heads.stream().filter(isLacking).toList();
-        if (lacking.isEmpty()) {
-            return Async.done();
+    /** Gets the rows of the first keys, at least one, and says of how many. */
+    private CompletableFuture<Integer> fetch(Shard shard, String site, List<Key> keys, Map<Key, Row> merged) {
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(0);
         }
-        ReplicaCalls.Read read =
-                new ReplicaCalls.Read(shard, lacking.stream().map(RowHead::key).toList(), false);
         // All are asked, so that the read does not hang on a replica that has just stopped.
-        return quorums.askAll(shard.group(), from.site(), ReplicaCalls.READ, read)
-                .thenCompose(quorum -> {
+        return quorums.askAll(shard.group(), site, ReplicaCalls.READ, new ReplicaCalls.Read(shard, keys, false))
+                .thenApply(quorum -> {
                     quorum.forEach(
                             answer -> answer.body().rows().forEach(row -> merged.merge(row.key(), row, Row::merge)));
-                    // That was a quorum too. What it has not shown was neither acknowledged nor read, and may be left
-                    // out.
-                    Optional<Key> next = quorum.stream()
+                    // That was a quorum too. What it has not shown was neither acknowledged nor read.
+                    return quorum.stream()
                             .flatMap(it -> it.body().next().stream())
-                            .min(Comparator.naturalOrder());
-                    return next.map(key -> fetch(
-                                    shard,
-                                    from,
-                                    lacking.stream()
-                                            .filter(it -> it.key().compareTo(key) >= 0)
-                                            .toList(),
-                                    merged))
-                            .orElseGet(Async::done);
+                            .mapToInt(keys::indexOf)
+                            .min()
+                            .orElse(keys.size());
                 });
     }
 

@@ -80,6 +80,17 @@ public final class Quorums {
         return askAll(group, site, false, ask);
     }
 
+    /** Asks the others of that one's site. If they make no quorum, the failure also says why it was left out. */
+    <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> askAllBut(
+            Holder leftOut, Throwable why, Call<Q, A> call, Q request) {
+        return askAll(
+                leftOut.id().group(),
+                leftOut.site(),
+                holder -> holder.id().equals(leftOut.id())
+                        ? CompletableFuture.failedFuture(why)
+                        : peers.call(holder, call, request, limits.callTimeout()));
+    }
+
     /** Rows merge, so it is all one how often a replica gets them. */
     private static boolean isRepeatable(Call<?, ?> call) {
         return call.code() == ReplicaCalls.READ.code()

@@ -73,12 +73,22 @@ final class ClientCalls {
             }
         }
         Origin origin = write.original() ? Origin.ORIGINAL : Origin.REPEATED;
+        // A read writes its row back to a quorum. A full disk counts for that if it has the row.
+        boolean onlyConfirms = !write.original() && !core.queue().hasRoom();
+        long bytes = onlyConfirms ? 0 : Rows.weight(rows);
         return core.queue()
-                .submitInParts(
-                        WriteQueue.Kind.CLIENT, Rows.places(shard, rows), Rows.weight(rows), (commit, from, to) -> {
-                            requireFilled(commit.shard(shard));
-                            rows.subList(from, to).forEach(row -> commit.write(shard, row, origin));
-                        })
+                .submitInParts(WriteQueue.Kind.CLIENT, Rows.places(shard, rows), bytes, (commit, from, to) -> {
+                    requireFilled(commit.shard(shard));
+                    for (Row row : rows.subList(from, to)) {
+                        if (onlyConfirms
+                                && commit.row(new Place(shard, row.key()))
+                                        .filter(it -> it.covers(row))
+                                        .isEmpty()) {
+                            core.queue().requireRoom();
+                        }
+                        commit.write(shard, row, origin);
+                    }
+                })
                 .thenApply(done -> Call.NOTHING);
     }
 

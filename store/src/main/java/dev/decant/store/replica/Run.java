@@ -80,6 +80,7 @@ final class Run implements LocalReplica {
         backstop.serve(handlers);
         sender.serve(handlers);
         vote.serve(handlers);
+        core.queue().votesWhile(vote::isVoting);
         core.queue().afterEachSync(commit -> {
             sender.synced(commit, coverage.isAwaited());
             coverage.vectorHasGrown();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -86,6 +87,7 @@ final class WriteQueue {
     private final Queue<Supplier<CompletableFuture<?>>> betweenSyncs = new ArrayDeque<>();
     private final List<Consumer<Commit>> listeners = new ArrayList<>();
     private final Map<String, BacklogPace> paces = new LinkedHashMap<>();
+    private BooleanSupplier isVoting = () -> true;
     private long tracked;
     private long clientsUntil;
     private long countedSince;
@@ -265,16 +267,26 @@ final class WriteQueue {
      * longer: without leases nothing is read, and without facts no table is deleted.
      */
     void requireRoom() {
-        if (!hasRoom()) {
+        // A full node that has rebooted serves no read until it has the few rows that it lacks.
+        if (!hasRoom(isVoting.getAsBoolean() ? 1 : 2)) {
             throw new Unavailable("its disk is full");
         }
     }
 
     boolean hasRoom() {
+        return hasRoom(1);
+    }
+
+    /** Whether so great a part of its reserve is free. */
+    private boolean hasRoom(int part) {
         Disks.Space space = context.ports().disks().space();
         long least = context.limits().leastFreeBytes();
         long forCompaction = Math.min(MOST_KEPT_BYTES, space.usedBytes() / KEPT_SHARE);
-        return space.freeBytes() >= (Group.hasLines(state.group()) ? least / 8 : least + forCompaction);
+        return space.freeBytes() >= (Group.hasLines(state.group()) ? least / 8 : least + forCompaction) / part;
+    }
+
+    void votesWhile(BooleanSupplier isVoting) {
+        this.isVoting = isVoting;
     }
 
     /** Runs the work while no sync is under way, so that the disk and the state agree. */

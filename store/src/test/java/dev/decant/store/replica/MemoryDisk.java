@@ -39,7 +39,8 @@ final class MemoryDisk implements Disks, Disk, Workers {
     Optional<DiskFailure.Kind> fault = Optional.empty();
     CompletableFuture<Void> hold = Async.done();
     boolean isStalled;
-    long freeBytes = 1L << 40;
+    long bytes = 1L << 40;
+    long freeBytes = bytes;
     int syncs;
     int ingests;
     int setAside;
@@ -119,7 +120,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
 
     @Override
     public Space space() {
-        return new Space(1L << 40, freeBytes);
+        return new Space(bytes - freeBytes, freeBytes);
     }
 
     @Override
