@@ -13,6 +13,17 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{alertname="DecantRequestsFail", site="a"}', value: 1}]
 
+  - name: a route's first 500, whose series begins with it
+    interval: 1m
+    input_series:
+      - {series: 'decant_http_requests_seconds_count{site="a", route="/v1/batch", status="500"}', values: _x10 1+0x10}
+      - {series: 'decant_http_internal_errors_total{site="a"}', values: 0+0x9 1+0x10}
+      - {series: 'decant_http_internal_errors_total{site="b"}', values: 3+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="DecantCorruptRow", site="a"}', value: 1}]
+
   - name: every batch gets a 200, but in three sites its ops fail, and in a fourth they only find no document
     interval: 1m
     input_series:

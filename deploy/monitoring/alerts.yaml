@@ -39,7 +39,7 @@ groups:
       - alert: DecantCorruptRow
         expr: |
           sum by (site) (increase(decant_events_total{event=~"corrupt-row|fact-unreadable"}[15m])) > 0
-            or sum by (site) (increase(decant_http_requests_seconds_count{status="500"}[15m])) > 0
+            or sum by (site) (increase(decant_http_internal_errors_total[15m])) > 0
             or sum by (site) (increase(decant_batch_ops_total{status="500"}[15m])) > 0
         labels: {severity: page}
         annotations:

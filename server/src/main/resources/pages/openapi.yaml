@@ -1455,6 +1455,7 @@ components:
       type: object
       required: [server, site, sites, placements, traffic]
       properties:
+        cluster: {type: string, description: "The cluster's id, which is the same in all its sites."}
         server: {type: string}
         site: {type: string}
         traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}

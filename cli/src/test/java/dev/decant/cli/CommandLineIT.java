@@ -342,6 +342,7 @@ class CommandLineIT {
 
     @Test
     void statusNamesEverySiteAndPlacement() {
+        assertThat(decant("status --json").json().path("cluster").asText()).matches("[0-9a-f]{16}");
         assertThat(decant("status").exits(OK).out()).contains("us-east", "us-west", "hot", "cold");
         assertThat(decant("placement list --json").exits(OK).json().findValuesAsText("name"))
                 .contains("hot", "cold");

@@ -317,6 +317,20 @@ class ExitCodesTest {
     }
 
     @Test
+    void aBackupGoesOnOnlyInItsOwnCluster() {
+        answers("GET /v1/status", "200 {'site':'east','cluster':'1'}");
+        answers("GET /v1/tables", "200 {'tables':[" + READY + "]}");
+        answers("GET /v1/tables/t/docs", REVOKED);
+        decant("backup " + folder).exits(REFUSED);
+        answers("GET /v1/tables/t/docs", "200 {'docs':[]}");
+
+        answers("GET /v1/status", "200 {'site':'east','cluster':'2'}");
+        assertThat(decant("backup " + folder).exits(REFUSED).err()).contains("cluster 1");
+        answers("GET /v1/status", "200 {'site':'east','cluster':'1'}");
+        decant("backup " + folder).exits(OK);
+    }
+
+    @Test
     void anImportGoesOnPastItsRejectsAndTellsOfRepeatedKeys() throws IOException {
         Path input = Files.writeString(folder.resolve("in.csv"), "id,v\nk,first\nbad\nk,last\n");
         Path rejects = folder.resolve("bad.csv");

@@ -3,7 +3,8 @@ package dev.decant.client;
 import java.util.List;
 
 /** The whole cluster over the last few seconds, as one server sees it. A figure that it does not know is null. */
-public record Status(String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {
+public record Status(
+        String cluster, String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {
     /** @param newsAgeSeconds how long ago the answering server last heard from this site */
     public record Site(
             String name, Double newsAgeSeconds, List<Member> processes, List<Disk> disks, List<Ring> rings) {}

@@ -138,7 +138,7 @@ public final class StoreAdmin implements AutoCloseable {
                                         String.valueOf(Async.cause(failure).getMessage()))));
     }
 
-    private static String idOf(Charter charter) {
+    static String idOf(Charter charter) {
         return HexFormat.of().toHexDigits(charter.cluster());
     }
 

@@ -6,6 +6,7 @@ import dev.decant.cli.file.PartialFile;
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Document;
 import dev.decant.client.Shape;
+import dev.decant.client.Status;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,8 +27,17 @@ import org.jspecify.annotations.Nullable;
 final class BackupFolder {
     private static final int FORMAT = 1;
 
-    /** @param selection which tables were asked for, in words */
-    record Header(int format, String site, String began, String selection, List<SavedTable> tables) {}
+    /**
+     * @param cluster null in a backup of 0.5.0 or before
+     * @param selection which tables were asked for, in words
+     */
+    record Header(
+            int format,
+            @Nullable String cluster,
+            String site,
+            String began,
+            String selection,
+            List<SavedTable> tables) {}
 
     record SavedTable(
             String name,
@@ -86,9 +96,9 @@ final class BackupFolder {
         return cursorsOf(table).stream().allMatch(Objects::isNull);
     }
 
-    void begin(String site, String began, String selection, List<SavedTable> tables) throws IOException {
+    void begin(Status source, String began, String selection, List<SavedTable> tables) throws IOException {
         Files.createDirectories(folder);
-        append(new Entry(new Header(FORMAT, site, began, selection, tables), null, null));
+        append(new Entry(new Header(FORMAT, source.cluster(), source.site(), began, selection, tables), null, null));
     }
 
     /** The file and its name are on disk before the manifest speaks of it. */

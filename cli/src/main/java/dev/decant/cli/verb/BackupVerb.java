@@ -8,6 +8,7 @@ import dev.decant.cli.verb.BackupFolder.Header;
 import dev.decant.cli.verb.BackupFolder.SavedTable;
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.Shape;
+import dev.decant.client.Status;
 import dev.decant.client.Table;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -75,12 +76,22 @@ public final class BackupVerb implements Callable<Void> {
     private BackupFolder beginOrResume() throws IOException {
         String selection = options.selection();
         var backup = new BackupFolder(options.folder);
-        String site = session.client().status().execute().site();
+        Status source = session.client().status().execute();
         Header header = backup.header();
         if (header == null) {
             String began = Instant.now().toString();
-            backup.begin(site, began, selection, selectedTables());
-        } else if (!header.site().equals(site) || !header.selection().equals(selection)) {
+            backup.begin(source, began, selection, selectedTables());
+        } else if (header.cluster() != null && !header.cluster().equals(source.cluster())) {
+            // Sites and tables of two clusters may have the same names and ids.
+            throw ExitCode.REFUSED.because(
+                    "%s is a backup of cluster %s, and this server %s. Ask another, or use a new folder"
+                            .formatted(
+                                    options.folder,
+                                    header.cluster(),
+                                    source.cluster() == null
+                                            ? "is too old to name its own"
+                                            : "is of " + source.cluster()));
+        } else if (!header.site().equals(source.site()) || !header.selection().equals(selection)) {
             throw ExitCode.REFUSED.because("%s is a backup of %s in %s. Ask for that, or use a new folder"
                     .formatted(options.folder, header.selection(), header.site()));
         } else if (backup.tables().stream().allMatch(backup::isWhole)) {

@@ -23,11 +23,17 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The whole system at a glance, as this site has heard it. */
 public record StatusRoutes(
-        ProtocolLoop loop, Settings settings, SiteReports reports, NodeMonitor nodes, RepairRequests repairs)
+        ProtocolLoop loop,
+        Settings settings,
+        SiteReports reports,
+        NodeMonitor nodes,
+        RepairRequests repairs,
+        Supplier<CompletableFuture<String>> cluster)
         implements RouteGroup {
     record Site(
             String name,
@@ -47,6 +53,7 @@ public record StatusRoutes(
     record History(List<TrafficHistory.Sample> samples) {}
 
     record Status(
+            String cluster,
             String server,
             String site,
             List<Site> sites,
@@ -55,6 +62,7 @@ public record StatusRoutes(
         /** For a token with a prefix: what it takes to order and follow a move, and no figure or address. */
         Status outline() {
             return new Status(
+                    cluster,
                     server,
                     site,
                     sites.stream()
@@ -77,9 +85,10 @@ public record StatusRoutes(
     }
 
     private CompletableFuture<Reply> status(ApiCall call) {
-        return nodes.look()
-                .thenCompose(this::sites)
-                .thenCombine(repairs.agreement(call.sentAt()), this::summarize)
+        return cluster.get()
+                .thenCompose(id -> nodes.look()
+                        .thenCompose(this::sites)
+                        .thenCombine(repairs.agreement(call.sentAt()), (sites, agreed) -> summarize(id, sites, agreed)))
                 .thenApply(status -> Reply.json(200, call.grant().coversAllTables() ? status : status.outline()));
     }
 
@@ -104,7 +113,7 @@ public record StatusRoutes(
         return new Site(name, age, report.processes(), disks, rings);
     }
 
-    private Status summarize(List<Site> sites, Map<String, RepairWatermark> agreed) {
+    private Status summarize(String id, List<Site> sites, Map<String, RepairWatermark> agreed) {
         List<Placement> all = reports.placements().stream()
                 .sorted()
                 .map(name -> placement(
@@ -114,7 +123,7 @@ public record StatusRoutes(
                                 .toList(),
                         agreementOf(PlacementName.shorten(name), agreed)))
                 .toList();
-        return new Status(settings.name(), settings.site(), sites, all, traffic(sites));
+        return new Status(id, settings.name(), settings.site(), sites, all, traffic(sites));
     }
 
     /** Tables show the short name, also those on a closed placement that had it before. */

@@ -28,6 +28,7 @@ public final class RequestMetrics {
     private final Map<Series, Timer> timers = new HashMap<>();
     private final Map<Integer, Counter> opsByStatus = new HashMap<>();
     private final Counter overRate;
+    private final Counter internalErrors;
     private final Counter requestsNotYet;
     private final Counter opsNotYet;
     private final Histogram readMicros = new Histogram(2);
@@ -42,6 +43,9 @@ public final class RequestMetrics {
         this.opsNotYet = registerNotYet(meters, "op");
         // Prometheus sees no increase in a series' first sample, so those that alerts watch begin at zero.
         IntStream.of(200, 429, 500, 503).forEach(status -> opsByStatus.put(status, registerOps(status)));
+        this.internalErrors = Counter.builder("decant.http.internal.errors")
+                .description("The requests that got a 500, on any route")
+                .register(meters);
     }
 
     public void watchConnections(Collection<?> connections) {
@@ -53,6 +57,9 @@ public final class RequestMetrics {
     public void count(String method, String route, int status, long nanos) {
         timers.computeIfAbsent(new Series(method, route, status), this::register)
                 .record(nanos, TimeUnit.NANOSECONDS);
+        if (status == 500) {
+            internalErrors.increment();
+        }
     }
 
     public void countOverRate() {
