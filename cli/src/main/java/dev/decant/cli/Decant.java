@@ -50,7 +50,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "decant",
         description = "A JSON table store across sites, whose tables move while they stay live.",
-        version = "decant 0.5.0",
+        version = "decant 0.6.0",
         mixinStandardHelpOptions = true,
         usageHelpAutoWidth = true,
         usageHelpWidth = 100,
