@@ -31,6 +31,7 @@ public enum Event {
     DISK_FAILED,
     REPLICA_SET_ASIDE,
     REMAINS_CARRIED,
+    REMAINS_KEPT,
     SUCCESSOR_NAMED,
     /** An operator's word admits it before it has joined. The subject is its replica. */
     SUCCESSOR_VOUCHED_FOR,

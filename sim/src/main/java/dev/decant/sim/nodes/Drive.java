@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.ShardRecord;
@@ -43,7 +44,19 @@ public final class Drive {
         public static final Copy EMPTY = new Copy(Optional.empty(), Map.of());
     }
 
-    private record Aside(ReplicaId replica, DiskImage image) {}
+    private static final class Aside {
+        final ReplicaId replica;
+        final Wreck wreck;
+        int readErrors;
+        boolean isSpare = true;
+        boolean isKept;
+
+        Aside(ReplicaId replica, Wreck wreck) {
+            this.replica = replica;
+            this.wreck = wreck;
+            this.readErrors = wreck.readErrors();
+        }
+    }
 
     private static final long SYNC_NANOS = 500_000;
     private static final long BYTES = 1L << 40;
@@ -130,6 +143,11 @@ public final class Drive {
         }
     }
 
+    /** As an operator does with the folders that the node has said it keeps. */
+    void removeKept() {
+        aside.removeIf(it -> it.isKept);
+    }
+
     /** Gives an action that puts back what the machine's memory says of its folders now. */
     public Runnable saveProofs() {
         List<Runnable> restores = new ArrayList<>();
@@ -203,7 +221,11 @@ public final class Drive {
                         public void scan(
                                 Disk.Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
                             workers.expectOffTheLoop();
-                            found.image.scan(column, from, to, visitor);
+                            if (column == Disk.Column.ROWS && found.readErrors > 0) {
+                                found.readErrors--;
+                                throw new Unavailable("it cannot read a file in aside/");
+                            }
+                            found.wreck.shown().scan(column, from, to, visitor);
                         }
 
                         @Override
@@ -212,8 +234,24 @@ public final class Drive {
                         }
 
                         @Override
-                        public boolean mayHaveMore() {
-                            return false;
+                        public LeftOut leftOut() {
+                            return found.wreck.hasHoles() ? LeftOut.DAMAGE : LeftOut.NOTHING;
+                        }
+
+                        @Override
+                        public boolean isSpare() {
+                            return found.isSpare;
+                        }
+
+                        @Override
+                        public CompletableFuture<Void> markNeeded() {
+                            return soon().thenRun(() -> found.isSpare = false);
+                        }
+
+                        @Override
+                        public boolean isGone() {
+                            found.isKept = true;
+                            return !aside.contains(found);
                         }
 
                         @Override

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's files, and its proof in the machine's memory. Both outlive the process. */
@@ -29,7 +30,10 @@ public final class Folder {
     boolean isDamaged;
 
     /** What is left of it while it is damaged. */
-    private DiskImage readable = DiskImage.EMPTY;
+    private Wreck readable = Wreck.UNREADABLE;
+
+    /** The rows that were deleted one by one, which older files still have. */
+    private DiskImage deleted = DiskImage.EMPTY;
 
     private final ReplicaId replica;
     private final Drive drive;
@@ -57,13 +61,18 @@ public final class Folder {
     }
 
     /** What can be read of it once it has been set aside. */
-    DiskImage readable() {
-        return isDamaged ? readable : image;
+    Wreck readable() {
+        return isDamaged ? readable : new Wreck(image, false, 0);
     }
 
     /** As {@link #damage}, but its files can still be read one by one. */
     public void rot(boolean isNoticed) {
-        DiskImage left = readable();
+        rot(isNoticed, () -> false, 0);
+    }
+
+    /** @param isHole asked for each entry, which is then lost */
+    public void rot(boolean isNoticed, BooleanSupplier isHole, int readErrors) {
+        Wreck left = isDamaged ? readable : Wreck.of(image, deleted, isHole, readErrors);
         damage(isNoticed);
         readable = left;
     }
@@ -71,7 +80,7 @@ public final class Folder {
     /** Nothing can be read of it any more. The process may notice at once, or only with its next call. */
     public void damage(boolean isNoticed) {
         isDamaged = true;
-        readable = DiskImage.EMPTY;
+        readable = Wreck.UNREADABLE;
         replace(DiskImage.EMPTY);
         if (opening != null && isNoticed) {
             opening.notice();
@@ -88,6 +97,7 @@ public final class Folder {
         if (!image.equals(other)) {
             drive.watcher.losing(this);
             image = other;
+            deleted = DiskImage.EMPTY;
             replacements++;
             states.clear();
             other.shards().forEach(it -> states.put(it.shard(), it.state()));
@@ -118,6 +128,12 @@ public final class Folder {
         DiskImage before = image;
         image = image.after(changes);
         for (DiskBatch.Change change : changes) {
+            if (change instanceof DiskBatch.Delete gone && gone.column() == Disk.Column.ROWS) {
+                before.get(gone.column(), gone.key())
+                        .ifPresent(value -> deleted = deleted.after(new DiskBatch()
+                                .put(gone.column(), gone.key(), value)
+                                .changes()));
+            }
             if (change instanceof DiskBatch.Put put && put.column() == Disk.Column.STATE) {
                 ReplicaSnapshot.recordIn(put.key(), put.value())
                         .filter(it -> states.put(it.shard(), it.state()) != it.state())
@@ -131,9 +147,10 @@ public final class Folder {
         DiskImage before = image;
         image = DiskImage.EMPTY;
         states.clear();
+        deleted = DiskImage.EMPTY;
         proof = null;
         isDamaged = false;
-        readable = DiskImage.EMPTY;
+        readable = Wreck.UNREADABLE;
         drive.watcher.thrownAway(this, before);
     }
 

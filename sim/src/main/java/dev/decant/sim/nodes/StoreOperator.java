@@ -56,6 +56,7 @@ public final class StoreOperator {
     }
 
     public void attend() {
+        store.nodes().forEach(node -> node.drive().removeKept());
         Set<Integer> waiting = new TreeSet<>();
         for (Trio trio : store.trios().all()) {
             List<Member> out = trio.members().stream()

@@ -143,7 +143,8 @@ final class NodeFaults {
                             node,
                             () -> "has " + WireCall.briefGroup(folder.replica().group()) + " DAMAGED");
             if (random.chance(0.5)) {
-                folder.rot(random.chance(0.5));
+                double holes = random.chance(0.5) ? 0.2 : 0;
+                folder.rot(random.chance(0.5), () -> random.chance(holes), random.chance(0.5) ? 3 : 0);
             } else {
                 folder.damage(random.chance(0.5));
             }

@@ -65,6 +65,8 @@ final class NodeCommands {
                 case "power-off" -> node.cutPower();
                 case "empty" -> node.empty();
                 case "rot" -> node.drive().folders().forEach(it -> it.rot(true));
+                case "shred" -> node.drive().folders().forEach(it -> it.damage(true));
+                case "rot-with-errors" -> node.drive().folders().forEach(it -> it.rot(true, () -> false, 3));
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);
                 case "crowd" -> node.drive().setCrowded(true);

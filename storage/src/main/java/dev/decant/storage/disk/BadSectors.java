@@ -1,6 +1,7 @@
 package dev.decant.storage.disk;
 
 import dev.decant.store.port.DiskFailure;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,16 +38,25 @@ final class BadSectors {
         if (failure.kind() != DiskFailure.Kind.PASSING || !file.find()) {
             return failure;
         }
+        if (!hasFailedOften(file.group(1))) {
+            return failure;
+        }
+        byFile.remove(file.group(1));
+        return Failures.damaged(file.group(1) + " has failed to be read " + LEAST_FAILURES + " times or more");
+    }
+
+    /** For a file that was set aside, which is read again and again. */
+    synchronized boolean keepsFailing(Path file, DiskFailure failure) {
+        return String.valueOf(failure.getMessage()).contains("Input/output error") && hasFailedOften(file.toString());
+    }
+
+    private boolean hasFailedOften(String file) {
         if (byFile.size() >= MOST_FILES) {
             byFile.clear();
         }
         long now = nanos.getAsLong();
         Failed failed = byFile.merge(
-                file.group(1), new Failed(now, 1), (before, next) -> new Failed(before.firstNanos, before.times + 1));
-        if (failed.times < LEAST_FAILURES || now - failed.firstNanos < LEAST_TIME.toNanos()) {
-            return failure;
-        }
-        byFile.remove(file.group(1));
-        return Failures.damaged(file.group(1) + " has failed to be read " + failed.times + " times");
+                file, new Failed(now, 1), (before, next) -> new Failed(before.firstNanos, before.times + 1));
+        return failed.times >= LEAST_FAILURES && now - failed.firstNanos >= LEAST_TIME.toNanos();
     }
 }

@@ -33,11 +33,13 @@ final class Failures {
         return new DiskFailure(kind, cause.toString(), cause);
     }
 
-    /** To RocksDB a missing CURRENT or column is an invalid argument, and a changed version number is not supported. */
+    /** What RocksDB does not understand may be intact. But it also calls a missing CURRENT or column an invalid argument. */
     static DiskFailure of(Status status) {
         String why = status.getCodeString() + ": " + status.getState();
         return switch (status.getCode()) {
-            case Corruption, NotFound, InvalidArgument, NotSupported -> damaged(why);
+            case Corruption, NotFound -> damaged(why);
+            case InvalidArgument, NotSupported ->
+                why.contains("Column family not found") || why.contains("does not exist") ? damaged(why) : foreign(why);
             case IOError -> {
                 if (why.contains("While lock file") || why.contains("lock hold by")) {
                     yield foreign(why);

@@ -1,8 +1,10 @@
 package dev.decant.storage.disk;
 
+import dev.decant.store.port.DiskFailure;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,23 +28,25 @@ final class LogReplay {
     private static final int PUT_IN_COLUMN = 5;
 
     private final Path prefix;
-    private final Runnable onError;
+    private final Omissions omissions;
     private final Map<Integer, NavigableMap<byte[], byte[]>> columns = new TreeMap<>();
     private final List<SortedFile> files = new ArrayList<>();
     private long bytes;
 
-    private LogReplay(Path prefix, Runnable onError) {
-        this.onError = onError;
+    private LogReplay(Path prefix, Omissions omissions) {
+        this.omissions = omissions;
         this.prefix = prefix;
     }
 
-    /** @param onError hears if the log cannot be read to its end, or has a record that is intact and no batch */
-    static List<SortedFile> of(Path log, Path into, Runnable onError) throws RocksDBException {
-        LogReplay replay = new LogReplay(into.resolve(log.getFileName()), onError);
+    static List<SortedFile> of(Path log, Path into, Omissions omissions) throws RocksDBException {
+        LogReplay replay = new LogReplay(into.resolve(log.getFileName()), omissions);
         try {
             RecordFile.forEachIntact(log, replay::take);
-        } catch (IOException e) {
-            onError.run();
+            if (RecordFile.wholeBytes(log) < Files.size(log)) {
+                omissions.noteDamage();
+            }
+        } catch (IOException | DiskFailure e) {
+            omissions.passOver(log, e);
         }
         replay.flush();
         return replay.files;
@@ -52,7 +56,7 @@ final class LogReplay {
         try {
             parse(batch);
         } catch (BufferUnderflowException | IllegalArgumentException noBatch) {
-            onError.run();
+            omissions.noteUnread();
         }
         if (bytes > FILE_BYTES) {
             flush();
@@ -115,7 +119,7 @@ final class LogReplay {
                 }
                 out.finish();
             }
-            files.add(new SortedFile(path, column.getKey(), entries.firstKey(), entries.lastKey(), onError));
+            files.add(new SortedFile(path, column.getKey(), entries.firstKey(), entries.lastKey(), omissions));
         }
         columns.clear();
         bytes = 0;

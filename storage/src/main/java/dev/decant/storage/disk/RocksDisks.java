@@ -152,7 +152,12 @@ public final class RocksDisks implements Disks, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> setAside(ReplicaId replica) {
-        return inTurn(replica, () -> moveInto(ASIDE, replica)).thenAccept(moved -> {});
+        return inTurn(replica, () -> {
+                    Path moved = moveInto(ASIDE, replica);
+                    return Files.isDirectory(moved)
+                            && moved.resolve(RocksRemains.SPARE).toFile().createNewFile();
+                })
+                .thenAccept(moved -> {});
     }
 
     @Override
@@ -179,7 +184,8 @@ public final class RocksDisks implements Disks, AutoCloseable {
                         if (name.startsWith(replica + ".")
                                 && CheckedFile.read(path.resolve(Identity.FILE)).stream()
                                         .allMatch(it -> Arrays.equals(it, identity.bytes()))) {
-                            RocksRemains remains = new RocksRemains(path, () -> deleteRemains(path), isCrowded);
+                            RocksRemains remains =
+                                    new RocksRemains(path, this::changeRemains, new Omissions(badSectors), isCrowded);
                             if (remains.mayBelongTo(identity)) {
                                 all.add(remains);
                             }
@@ -190,14 +196,8 @@ public final class RocksDisks implements Disks, AutoCloseable {
                 .exceptionally(RocksDisks::forNow);
     }
 
-    /** All of it has been carried, so it does no harm if a kill leaves a part. */
-    private CompletableFuture<Void> deleteRemains(Path path) {
-        return inTurn(ASIDE, () -> {
-                    Folders.deleteAll(path);
-                    return true;
-                })
-                .thenAccept(deleted -> {})
-                .exceptionally(RocksDisks::forNow);
+    private CompletableFuture<Void> changeRemains(DiskThreads.Chore<?> chore) {
+        return inTurn(ASIDE, chore).thenAccept(changed -> {}).exceptionally(RocksDisks::forNow);
     }
 
     /** No failure of a folder that was set aside is one of its replica. */

@@ -13,7 +13,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -23,26 +22,37 @@ import org.rocksdb.RocksDBException;
 final class RocksRemains implements Remains {
     private static final String REPLAYED = "replayed";
 
-    private final List<SortedFile> files = new ArrayList<>();
+    /** An empty file. The lack of it is what keeps a folder, as even a full disk can delete one. */
+    static final String SPARE = "spare";
 
-    private final Supplier<CompletableFuture<Void>> delete;
+    /** Changes files beside the loop. */
+    interface Chores {
+        CompletableFuture<Void> run(DiskThreads.Chore<?> chore);
+    }
+
+    private final List<SortedFile> files = new ArrayList<>();
+    private final Path folder;
+    private final Chores chores;
+    private final Omissions omissions;
     private final boolean crowdsDisk;
-    private volatile boolean hasMetError;
+    private volatile boolean isSpare;
 
     /** It blocks. */
-    RocksRemains(Path folder, Supplier<CompletableFuture<Void>> delete, boolean crowdsDisk)
+    RocksRemains(Path folder, Chores chores, Omissions omissions, boolean crowdsDisk)
             throws IOException, RocksDBException {
-
-        this.delete = delete;
+        this.folder = folder;
+        this.chores = chores;
+        this.omissions = omissions;
         this.crowdsDisk = crowdsDisk;
+        this.isSpare = Files.exists(folder.resolve(SPARE));
         Path replayed = folder.resolve(REPLAYED);
         Folders.deleteAll(replayed);
         Files.createDirectory(replayed);
         for (String name : Folders.names(folder)) {
             if (name.endsWith(".sst")) {
-                SortedFile.of(folder.resolve(name), this::metError).ifPresent(files::add);
+                SortedFile.of(folder.resolve(name), omissions).ifPresent(files::add);
             } else if (name.endsWith(".log")) {
-                files.addAll(LogReplay.of(folder.resolve(name), replayed, this::metError));
+                files.addAll(LogReplay.of(folder.resolve(name), replayed, omissions));
             }
         }
     }
@@ -83,22 +93,44 @@ final class RocksRemains implements Remains {
         }
     }
 
-    private void metError() {
-        hasMetError = true;
-    }
-
     @Override
     public boolean crowdsDisk() {
         return crowdsDisk;
     }
 
     @Override
-    public boolean mayHaveMore() {
-        return hasMetError;
+    public LeftOut leftOut() {
+        return omissions.worst();
     }
 
     @Override
+    public boolean isSpare() {
+        return isSpare;
+    }
+
+    @Override
+    public CompletableFuture<Void> markNeeded() {
+        isSpare = false;
+        return chores.run(() -> {
+            if (!isGone()) {
+                Files.deleteIfExists(folder.resolve(SPARE));
+                Folders.sync(folder);
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public boolean isGone() {
+        return Files.notExists(folder);
+    }
+
+    /** All of it has been carried, so it does no harm if a kill leaves a part. */
+    @Override
     public CompletableFuture<Void> delete() {
-        return delete.get();
+        return chores.run(() -> {
+            Folders.deleteAll(folder);
+            return true;
+        });
     }
 }

@@ -1,7 +1,6 @@
 package dev.decant.storage.disk;
 
 import dev.decant.store.port.Disk;
-import dev.decant.store.port.DiskFailure;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -15,38 +14,36 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 
 /**
- * One of RocksDB's sorted files, read outside any database. What cannot be read is passed over.
+ * One of RocksDB's sorted files, read outside any database. What can never be read is passed over.
  *
  * @param first no key of it is less
  * @param last no key of it is greater
- * @param onError hears of each error that is no damage, and so may pass
  */
-record SortedFile(Path path, int column, byte[] first, byte[] last, Runnable onError) {
-    /** Keys that agree in so many bytes are not told apart in the search for the end of a damaged block. */
+record SortedFile(Path path, int column, byte[] first, byte[] last, Omissions omissions) {
+    /** The search for the end of a damaged block first tells keys apart by so many bytes, and then by more if it has to. */
     private static final int PLACE_BYTES = 64;
 
-    private static final BigInteger LAST_PLACE =
-            BigInteger.ONE.shiftLeft(8 * PLACE_BYTES).subtract(BigInteger.ONE);
+    private static final int MOST_PLACE_BYTES = 4096;
 
     /** Empty if its index or its footer is damaged, without which nothing in it can be found. */
-    static Optional<SortedFile> of(Path path, Runnable onError) {
-        try (Reader reader = new Reader(path, onError)) {
+    static Optional<SortedFile> of(Path path, Omissions omissions) {
+        try (Reader reader = new Reader(path, omissions)) {
             long column = reader.file.getTableProperties().getColumnFamilyId();
             byte[] first = reader.survives(SstFileReaderIterator::seekToFirst) && reader.at.isValid()
                     ? reader.at.key()
                     : new byte[0];
             byte[] last = reader.survives(SstFileReaderIterator::seekToLast) && reader.at.isValid()
                     ? reader.at.key()
-                    : keyAt(LAST_PLACE);
+                    : lastKeyWith(new byte[0], PLACE_BYTES);
             // A file that was ingested names no column.
             return Optional.of(new SortedFile(
                     path,
                     column >= Integer.MAX_VALUE ? Database.numberOf(Disk.Column.ROWS) : (int) column,
                     first,
                     last,
-                    onError));
+                    omissions));
         } catch (RocksDBException e) {
-            report(e, onError);
+            omissions.passOver(path, e);
             return Optional.empty();
         }
     }
@@ -59,15 +56,15 @@ record SortedFile(Path path, int column, byte[] first, byte[] last, Runnable onE
         return new Cursor(this, Arrays.compareUnsigned(first, from) < 0 ? from : first);
     }
 
-    private static void report(RocksDBException e, Runnable onError) {
-        if (Failures.of(e).kind() != DiskFailure.Kind.DAMAGED) {
-            onError.run();
-        }
+    private static byte[] keyAt(BigInteger place, int width) {
+        byte[] bytes = place.setBit(8 * width).toByteArray();
+        return Arrays.copyOfRange(bytes, 1, bytes.length);
     }
 
-    private static byte[] keyAt(BigInteger place) {
-        byte[] bytes = place.min(LAST_PLACE).setBit(8 * PLACE_BYTES).toByteArray();
-        return Arrays.copyOfRange(bytes, 1, bytes.length);
+    private static byte[] lastKeyWith(byte[] prefix, int width) {
+        byte[] key = Arrays.copyOf(prefix, width);
+        Arrays.fill(key, prefix.length, width, (byte) -1);
+        return key;
     }
 
     /** It has no row, and only a least key, until it first advances. */
@@ -94,15 +91,15 @@ record SortedFile(Path path, int column, byte[] first, byte[] last, Runnable onE
             boolean hasRow = false;
             try {
                 boolean isFirst = reader == null;
-                Reader open = reader == null ? new Reader(file.path, file.onError) : reader;
+                Reader open = reader == null ? new Reader(file.path, file.omissions) : reader;
                 reader = open;
                 hasRow = (open.survives(isFirst ? it -> it.seek(key) : SstFileReaderIterator::next)
-                                || open.passDamage(key))
+                                || open.passDamage(key, PLACE_BYTES))
                         && open.at.isValid();
                 key = hasRow ? open.at.key() : key;
                 return hasRow;
             } catch (RocksDBException e) {
-                report(e, file.onError);
+                file.omissions.passOver(file.path, e);
                 return false;
             } finally {
                 if (!hasRow) {
@@ -124,14 +121,18 @@ record SortedFile(Path path, int column, byte[] first, byte[] last, Runnable onE
     }
 
     private static final class Reader implements AutoCloseable {
-        final Options options = new Options();
+        /** Without a way to merge, a file with a {@link Tally} cannot be read. */
+        final Options options = new Options().setMergeOperatorName("uint64add");
+
         final ReadOptions reading = new ReadOptions().setFillCache(false);
         final SstFileReader file = new SstFileReader(options);
-        final Runnable onError;
+        final Path path;
+        final Omissions omissions;
         SstFileReaderIterator at;
 
-        Reader(Path path, Runnable onError) throws RocksDBException {
-            this.onError = onError;
+        Reader(Path path, Omissions omissions) throws RocksDBException {
+            this.path = path;
+            this.omissions = omissions;
             try {
                 file.open(path.toString());
             } catch (RocksDBException e) {
@@ -150,7 +151,7 @@ record SortedFile(Path path, int column, byte[] first, byte[] last, Runnable onE
                 }
                 return true;
             } catch (RocksDBException e) {
-                report(e, onError);
+                omissions.passOver(path, e);
                 at.close();
                 at = file.newIterator(reading);
                 return false;
@@ -158,30 +159,34 @@ record SortedFile(Path path, int column, byte[] first, byte[] last, Runnable onE
         }
 
         /** Only a seek gets past a damaged block. So it seeks ever further, and then back by halves. False if nothing is left. */
-        boolean passDamage(byte[] before) {
-            BigInteger start = new BigInteger(1, Arrays.copyOf(before, PLACE_BYTES));
+        boolean passDamage(byte[] before, int width) {
+            BigInteger end = new BigInteger(1, lastKeyWith(new byte[0], width));
+            BigInteger start = new BigInteger(1, Arrays.copyOf(before, width));
             BigInteger bad = start;
-            BigInteger good = start.add(BigInteger.ONE);
-            while (!seeks(good)) {
-                if (good.compareTo(LAST_PLACE) >= 0) {
+            BigInteger good = start.add(BigInteger.ONE).min(end);
+            while (!seeks(keyAt(good, width))) {
+                if (good.equals(end)) {
                     return false;
                 }
                 bad = good;
-                good = good.shiftLeft(1).subtract(start);
+                good = good.shiftLeft(1).subtract(start).min(end);
             }
             while (good.subtract(bad).compareTo(BigInteger.ONE) > 0) {
                 BigInteger middle = good.add(bad).shiftRight(1);
-                if (seeks(middle)) {
+                if (seeks(keyAt(middle, width))) {
                     good = middle;
                 } else {
                     bad = middle;
                 }
             }
-            return seeks(good);
+            boolean endsAmongLongerKeys = width < MOST_PLACE_BYTES && seeks(lastKeyWith(keyAt(bad, width), 2 * width));
+            return endsAmongLongerKeys
+                    ? passDamage(bad.equals(start) ? before : keyAt(bad, width), 2 * width)
+                    : seeks(keyAt(good, width));
         }
 
-        private boolean seeks(BigInteger place) {
-            return survives(it -> it.seek(keyAt(place)));
+        private boolean seeks(byte[] key) {
+            return survives(it -> it.seek(key));
         }
 
         @Override

@@ -4,7 +4,9 @@ import static dev.decant.storage.disk.DiskContract.CLUSTER;
 import static dev.decant.storage.disk.DiskContract.REPLICA;
 import static dev.decant.storage.disk.Machine.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.Remains;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,7 +24,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Harms a real folder, sets it aside, and reads what is left. */
 class RemainsTest {
@@ -67,9 +73,11 @@ class RemainsTest {
         for (Path file : machine.files(files)) {
             flip(file, (int) Files.size(file) / 3);
         }
-        Map<String, String> left = rowsOf(setAside());
+        Remains remains = setAside();
+        Map<String, String> left = rowsOf(remains);
         assertThat(written).containsAllEntriesOf(left);
         assertThat(written.size() - left.size()).isBetween(1, 20);
+        assertThat(remains.leftOut()).isEqualTo(Remains.LeftOut.DAMAGE);
     }
 
     @ParameterizedTest
@@ -92,7 +100,94 @@ class RemainsTest {
         Files.copy(machine.files("MANIFEST.*").get(0), machine.replica().resolve("999999.log"));
         Remains remains = setAside();
         assertThat(rowsOf(remains)).isEqualTo(written);
-        assertThat(remains.mayHaveMore()).isTrue();
+        assertThat(remains.leftOut()).isEqualTo(Remains.LeftOut.UNREAD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 64, 200, 1040})
+    void aFlippedByteAmongKeysWithALongPrefixCostsNoMore(int prefixBytes) throws IOException {
+        RocksDisk disk = machine.open();
+        disk.database().flush();
+        List<Path> earlier = machine.files(".*\\.sst");
+        await(disk.ingest(List.of(disk.stage(noted("p".repeat(prefixBytes), 3000)))));
+        await(disk.close());
+        for (Path file : machine.files(".*\\.sst")) {
+            if (!earlier.contains(file)) {
+                flip(file, (int) Files.size(file) / 5);
+            }
+        }
+
+        assertThat(written.size() - rowsOf(setAside()).size()).isBetween(1, 20);
+    }
+
+    @Test
+    void aFileThatLostItsLastByteIsKnownToBeLeftOut() throws IOException {
+        Path file = machine.files(".*\\.sst").get(0);
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+
+        assertThat(setAside().leftOut()).isEqualTo(Remains.LeftOut.DAMAGE);
+    }
+
+    @Test
+    void anErrorThatMayPassIsNotTakenForAnAbsence() throws IOException {
+        Remains remains = setAside();
+        Path aside = machine.data.resolve("aside").resolve(REPLICA + ".1");
+        Path away = Files.move(aside, folder.resolve("away"));
+        Files.createSymbolicLink(aside, aside);
+        assertThatThrownBy(() -> rowsOf(remains)).isInstanceOf(Unavailable.class);
+
+        Files.delete(aside);
+        Files.move(away, aside);
+        assertThat(rowsOf(remains)).isEqualTo(written);
+        assertThat(remains.leftOut()).isEqualTo(Remains.LeftOut.NOTHING);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NotSupported", "InvalidArgument"})
+    void whatThisReleaseDoesNotUnderstandIsNoDamage(Status.Code code) {
+        Omissions omissions = new Omissions(new BadSectors(() -> 0));
+        omissions.passOver(folder, new RocksDBException(new Status(code, Status.SubCode.None, "a later compression")));
+
+        assertThat(omissions.worst()).isEqualTo(Remains.LeftOut.UNREAD);
+    }
+
+    @Test
+    void noFlippedByteOfAFooterPassesForALaterFormat() throws IOException {
+        Path file = machine.files(".*\\.sst").get(0);
+        for (int back = 1; back <= 64; back++) {
+            Omissions omissions = new Omissions(new BadSectors(() -> 0));
+            flip(file, (int) Files.size(file) - back);
+            SortedFile.of(file, omissions);
+            flip(file, (int) Files.size(file) - back);
+
+            assertThat(omissions.worst()).as("%d from the end", back).isNotEqualTo(Remains.LeftOut.UNREAD);
+        }
+    }
+
+    /** As a clone does: one small write, and then only ingests. */
+    @Test
+    void aCloneThatWasCutShortGivesAllThatItHadTaken() {
+        await(machine.disks.delete(REPLICA));
+        written.clear();
+        RocksDisk disk = machine.open();
+        await(disk.write(new DiskBatch().put(Disk.Column.STATE, Rows.bytes("half"), new byte[0])));
+        await(disk.ingest(List.of(disk.stage(noted("first", 500)))));
+        disk.stage(Rows.entries("only staged", 500));
+        await(disk.close());
+        Remains remains = setAside();
+
+        assertThat(rowsOf(remains)).isEqualTo(written);
+        assertThat(remains.leftOut()).isEqualTo(Remains.LeftOut.NOTHING);
+    }
+
+    @Test
+    void aFolderThatAJoinHasNeededIsNeverSpareAgain() {
+        Remains remains = setAside();
+        assertThat(remains.isSpare()).isTrue();
+        await(remains.markNeeded());
+
+        assertThat(await(machine.disks.remainsOf(CLUSTER, REPLICA)).get(0).isSpare())
+                .isFalse();
     }
 
     @Test

@@ -4,7 +4,11 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Revival;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayList;
@@ -20,18 +24,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The folders that a replica has set aside, as its join needs them. If a neighbour has forgotten too, they may have the last copy of
  * a write that was acknowledged. The replica then takes their logged rows back before either of the two votes. That needs no other
- * replica, so two that are damaged do not wait for each other.
+ * replica's vote, so two that are damaged do not wait for each other.
  */
 final class OwnRemains {
     private record Taken(RemainsSnapshot folder, Shard shard) {}
 
     private final Core core;
+    private final Follower follower;
     private final Set<Taken> taken = new HashSet<>();
     private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
     private @Nullable CompletableFuture<List<RemainsSnapshot>> folders;
     private boolean isTaking;
 
-    OwnRemains(Core core) {
+    OwnRemains(Core core, Follower follower) {
+        this.follower = follower;
         this.core = core;
     }
 
@@ -54,9 +60,8 @@ final class OwnRemains {
         return isTaking;
     }
 
-    /** A site's own catalog waits out what it has lost instead. */
     CompletableFuture<Void> takeBack() {
-        if (core.isSitesOwnCatalog() && Group.hasLines(core.state().group())) {
+        if (Revival.in(core.state().group()) == Revival.NONE) {
             return Async.done();
         }
         return turns.pass(() -> folders()
@@ -68,10 +73,57 @@ final class OwnRemains {
         isTaking = true;
         Set<Shard> shards = new TreeSet<>(folder.shardsAmong(core.state().shards(it -> true)));
         shards.removeIf(it -> taken.contains(new Taken(folder, it)));
-        return Async.forEach(
-                List.copyOf(shards),
-                1,
-                shard -> takeBack(folder, shard).thenRun(() -> taken.add(new Taken(folder, shard))));
+        return folder.remains()
+                .markNeeded()
+                .thenCompose(marked -> Async.forEach(
+                        List.copyOf(shards),
+                        1,
+                        shard -> (Revival.in(shard.group()) == Revival.UNHEARD
+                                        ? hearTheOthers().thenCompose(heard -> takeBackUnheard(folder, shard))
+                                        : takeBack(folder, shard))
+                                .thenRun(() -> taken.add(new Taken(folder, shard)))));
+    }
+
+    /** The join for which this is done needs the neighbours too. It may be told to go on without the other sites. */
+    private CompletableFuture<Void> hearTheOthers() {
+        Group group = core.roster().group();
+        List<Holder> near =
+                core.context().neighbours().stream().filter(Holder::admitted).toList();
+        List<Holder> far = core.roster().otherSites().stream()
+                .flatMap(site -> group.candidatesIn(site).stream())
+                .toList();
+        ConcurrencyLimiter inTurn = new ConcurrencyLimiter(() -> 1);
+        return Async.forEach(near, 1, follower::catchUp)
+                .thenCompose(heard -> Async.map(
+                        far,
+                        it -> core.bestEffort(core.peers()
+                                .call(
+                                        it,
+                                        PeerCalls.PING,
+                                        Call.NOTHING,
+                                        core.limits().callTimeout())
+                                .thenCompose(answer -> inTurn.pass(() -> follower.catchUp(it))))))
+                .thenAccept(heard -> {});
+    }
+
+    private CompletableFuture<Void> takeBackUnheard(RemainsSnapshot folder, Shard shard) {
+        var rest = new Object() {
+            Optional<LogVector> since = Optional.of(core.state().vector());
+        };
+        return Async.repeatWhile(() -> rest.since.isPresent(), () -> {
+            LogVector since = rest.since.orElseThrow();
+            return core.workers()
+                    .now(() -> folder.loggedBeyond(shard, since, core.limits().keysAtOnce())
+                            .orElseThrow())
+                    .thenCompose(page -> {
+                        rest.since = page.next();
+                        return core.workers()
+                                .now(() -> page.keys().stream()
+                                        .flatMap(key -> folder.get(shard, key).stream())
+                                        .toList());
+                    })
+                    .thenCompose(rows -> writeIfLacking(shard, rows));
+        });
     }
 
     /** What only fills had brought is copied from a replica that has the fill, with its lineage. */

@@ -219,15 +219,13 @@ public final class Replica {
                     });
         }
 
-        /** Nothing rests on the disk, which has answered nobody. But its source may have been lost, so documents are carried from it. */
+        /** Nothing rests on the disk, which has answered nobody. But its source may have been lost, so it is kept like a damaged one. */
         void discardClone(String why) {
             if (!isEnding) {
                 failedClones++;
                 trouble = "catching up: its copy of a neighbour was cut short: " + why;
-                end(() -> Async.bestEffort(Async.call(() -> Group.hasLines(
-                                context.self().id().group())
-                        ? context.ports().disks().delete(context.self().id())
-                        : context.ports().disks().setAside(context.self().id()))));
+                end(() -> Async.bestEffort(Async.call(
+                        () -> context.ports().disks().setAside(context.self().id()))));
                 openAgain();
             }
         }

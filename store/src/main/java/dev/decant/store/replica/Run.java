@@ -65,7 +65,7 @@ final class Run implements LocalReplica {
                         subscriptions.hears(), core.state().fills().total()));
         trimmer = new LogTrimmer(core);
         backstop = new Backstop(core, links, coverage);
-        remains = new OwnRemains(core);
+        remains = new OwnRemains(core, follower);
         vote = new Vote(core, remains, () -> new Join(core, links, follower, fills, remains, this::voice));
 
         new ClientCalls(core, fills).serve(handlers, coverage, sender::hurryFor);

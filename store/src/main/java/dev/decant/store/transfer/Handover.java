@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -118,8 +119,13 @@ final class Handover {
     }
 
     CompletableFuture<Void> whatIsLacking() {
+        return whatIsLacking(Optional.empty(), reached -> {});
+    }
+
+    /** @param onReached hears of each key below which nothing is lacking any more, and from which a later try may start */
+    CompletableFuture<Void> whatIsLacking(Optional<Key> start, Consumer<Key> onReached) {
         KeySpan all = KeySpan.of(range);
-        KeySpan[] rest = {all};
+        KeySpan[] rest = {start.map(all::beyond).orElse(all)};
         return Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
             KeySpan from = rest[0];
             return paced(() -> page(from)).thenCompose(page -> {
@@ -129,7 +135,7 @@ final class Handover {
                             .record(Event.COMPARED_IN_FULL, carry.from().storage(), "with storage " + keeper.storage());
                 }
                 rest[0] = all.beyond(page.end());
-                return writeIfLacking(page.rows());
+                return writeIfLacking(page.rows()).thenRun(() -> onReached.accept(page.end()));
             });
         });
     }

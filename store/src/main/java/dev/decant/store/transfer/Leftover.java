@@ -6,8 +6,8 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.Answer;
-import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Revival;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
@@ -57,12 +57,14 @@ public final class Leftover {
                         && due().findAny().isEmpty());
     }
 
-    /** A site goes on without the rows of its own catalog, as it does after the loss of its disks. */
     private Stream<Shard> due() {
         long group = run.self().id().group();
-        Stream<Shard> all = Group.isCatalog(group)
-                ? Stream.of(Shard.ofCatalog(group)).filter(it -> group == Group.CATALOG)
-                : run.shards().stream().map(ShardRecord::shard);
+        Stream<Shard> all =
+                switch (Revival.in(group)) {
+                    case ALL -> run.shards().stream().map(ShardRecord::shard);
+                    case UNHEARD -> Stream.of(Shard.ofCatalog(group));
+                    case FOR_A_JOIN, NONE -> Stream.empty();
+                };
         return all.filter(it -> Safeguard.REPLACED_HANDS_OVER.holds() && !carried.contains(stateOf(it)));
     }
 
@@ -87,8 +89,7 @@ public final class Leftover {
     private CompletableFuture<Boolean> carry(State own, List<MarkReader.Mark> quorum) {
         Shard shard = own.shard.shard();
         TransferCalls.Carry carry = new TransferCalls.Carry(shard, List.of(shard), false, WorkPriority.REPAIR, 0);
-        if (Group.isCatalog(shard.group())) {
-            // The catalog forgets its erasures, so a comparison would bring back rows that the others once had.
+        if (Revival.in(shard.group()) != Revival.ALL) {
             LogVector since = quorum.stream()
                     .map(MarkReader.Mark::vector)
                     .reduce(LogVector::lower)

@@ -2,14 +2,16 @@ package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Revival;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
+import dev.decant.store.port.Remains;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.RemainsSnapshot;
 import dev.decant.store.transfer.TransferCalls.Carry;
@@ -34,6 +36,10 @@ import java.util.stream.Stream;
  * stays, and it says so by ordering the shard's purge again.
  */
 final class Salvage {
+    private static final int MOST_DOUBLINGS = 4;
+
+    private record Way(Shard from, Shard keeper) {}
+
     private final Workbench bench;
     private final LocalReplica run;
     private final PeriodicTask rounds;
@@ -41,10 +47,12 @@ final class Salvage {
     /** Those that have yet to be carried from. A new run begins them again. */
     private final List<Folder> folders = new ArrayList<>();
 
+    /** Those that wait for an operator. */
+    private final List<Remains> kept = new ArrayList<>();
+
     private final List<ShardRecord> borrowed = new ArrayList<>();
     private boolean hasLooked;
     private boolean isReplaced;
-    private boolean hasKeptAFolder;
 
     private static final class Folder {
         final RemainsSnapshot rows;
@@ -53,7 +61,11 @@ final class Salvage {
         final Set<Shard> unclaimed = new TreeSet<>();
 
         final Map<Shard, Carry> purges = new HashMap<>();
+        final Map<Way, Key> reached = new HashMap<>();
         Outcome carried = Outcome.DONE;
+        boolean hasFailed;
+        int failedRounds;
+        int roundsToRest;
 
         Folder(RemainsSnapshot rows) {
             this.rows = rows;
@@ -106,7 +118,7 @@ final class Salvage {
     }
 
     boolean hasLeftNothing() {
-        return isDone() && !hasKeptAFolder;
+        return isDone() && kept.isEmpty();
     }
 
     /** Those that have yet to be carried from. */
@@ -130,16 +142,33 @@ final class Salvage {
     }
 
     private CompletableFuture<Void> round() {
-        if (!run.isOpen() || (hasLooked && folders.isEmpty())) {
+        if (!run.isOpen() || hasLeftNothing()) {
             rounds.stop();
             return Async.done();
         }
         return hasLooked
-                ? Async.forEach(List.copyOf(folders), 1, this::carryFrom)
+                ? Async.forEach(List.copyOf(folders), 1, this::carryOrRest)
+                        .thenCompose(carried -> Async.forEach(List.copyOf(kept), 1, this::forgetIfGone))
                 : run.remains().thenAccept(all -> {
                     all.forEach(it -> folders.add(new Folder(it)));
                     hasLooked = true;
                 });
+    }
+
+    private CompletableFuture<?> forgetIfGone(Remains folder) {
+        return bench.ports().workers().now(folder::isGone).thenApply(isGone -> isGone && kept.remove(folder));
+    }
+
+    private CompletableFuture<Void> carryOrRest(Folder from) {
+        if (from.roundsToRest > 0) {
+            from.roundsToRest--;
+            return Async.done();
+        }
+        from.hasFailed = false;
+        return carryFrom(from).whenComplete((carried, failure) -> {
+            from.failedRounds = from.hasFailed || failure != null ? Math.min(MOST_DOUBLINGS, from.failedRounds + 1) : 0;
+            from.roundsToRest = ((1 << from.failedRounds) - 1) / 2;
+        });
     }
 
     private CompletableFuture<Void> carryFrom(Folder from) {
@@ -154,6 +183,7 @@ final class Salvage {
                         1,
                         shard -> Async.call(() -> carry(from, shard)).handle((isDone, failure) -> {
                             if (failure != null) {
+                                from.hasFailed = true;
                                 report(failure);
                             }
                             return failure == null && isDone && from.done.add(shard);
@@ -161,14 +191,21 @@ final class Salvage {
                 .thenCompose(tried -> from.done.containsAll(known)
                                 && (knowsAllShards || (!run.hasRoom() && !known.isEmpty()))
                                 && run.isOpen()
-                        ? delete(from)
+                        ? deleteOrKeep(from, known)
                         : Async.done());
     }
 
     private CompletableFuture<Boolean> carry(Folder from, Shard shard) {
-        if (Group.isCatalog(shard.group())) {
-            return carryCatalog(from, shard);
-        }
+        boolean hasNoJoinAhead = run.voice().voting() || isReplaced;
+        return switch (Revival.in(shard.group())) {
+            case ALL -> carryAll(from, shard);
+            case UNHEARD -> hasNoJoinAhead ? carryUnheard(from, shard) : CompletableFuture.completedFuture(false);
+            case FOR_A_JOIN -> CompletableFuture.completedFuture(hasNoJoinAhead);
+            case NONE -> CompletableFuture.completedFuture(true);
+        };
+    }
+
+    private CompletableFuture<Boolean> carryAll(Folder from, Shard shard) {
         boolean isSealed = run.shard(shard).state().isSealed();
         Optional<Carry> purge = isSealed ? Optional.ofNullable(from.purges.remove(shard)) : Optional.empty();
         Optional<List<Shard>> keepers = isSealed ? purge.map(Carry::keepers) : Optional.of(List.of(shard));
@@ -185,23 +222,17 @@ final class Salvage {
                     }
                     return Async.forEach(keepers.get(), 1, keeper -> {
                                 Handover handover = handover(from, shard, keeper, purge.flatMap(Carry::sieve));
-                                return handover.whatIsLacking().thenRun(() -> count(from, handover));
+                                Way way = new Way(shard, keeper);
+                                return handover.whatIsLacking(
+                                                Optional.ofNullable(from.reached.get(way)),
+                                                key -> from.reached.put(way, key))
+                                        .whenComplete((carried, failure) -> count(from, handover));
                             })
                             .thenApply(carried -> true);
                 });
     }
 
-    /**
-     * The catalog forgets its erasures, so rows that the others once had must not come back. Only what was logged beyond the vector
-     * of a replica that votes is carried, as an old disk would bring it. A site's own catalog has waited out all that it has lost,
-     * and a ballot group has taken back what its join needed.
-     */
-    private CompletableFuture<Boolean> carryCatalog(Folder from, Shard shard) {
-        boolean hasNoJoinAhead = run.voice().voting() || isReplaced;
-        if (shard.group() != Group.CATALOG || !hasNoJoinAhead) {
-            return CompletableFuture.completedFuture(
-                    Group.isOfBallots(shard.group()) ? hasNoJoinAhead : shard.group() != Group.CATALOG);
-        }
+    private CompletableFuture<Boolean> carryUnheard(Folder from, Shard shard) {
         Handover handover = handover(from, shard, shard, Optional.empty());
         return handover.loggedBeyond(run.vector()).thenApply(carried -> {
             count(from, handover);
@@ -218,25 +249,48 @@ final class Salvage {
         from.carried = from.carried.then(handover.outcome());
     }
 
-    /** A folder with a part that the disk would not give is left for the next run, or for an operator. */
-    private CompletableFuture<Void> delete(Folder from) {
-        if (from.rows.remains().mayHaveMore()) {
-            hasKeptAFolder = true;
-            record(from, "is kept, as the disk cannot read all of it");
-            folders.remove(from);
-            return Async.done();
+    /**
+     * What damage hides is on a neighbour too, provided that both have voted ever since. One that had to join meanwhile has
+     * made the folder needed, unless this replica was replaced.
+     */
+    private CompletableFuture<Void> deleteOrKeep(Folder from, List<Shard> known) {
+        Remains remains = from.rows.remains();
+        if (remains.leftOut() == Remains.LeftOut.NOTHING
+                || Revival.in(run.self().id().group()) == Revival.NONE) {
+            return delete(from);
         }
-        return from.rows.remains().delete().thenRun(() -> {
-            record(from, "is deleted");
-            folders.remove(from);
-        });
+        CompletableFuture<?> othersVote = run.voice().voting() || known.isEmpty()
+                ? Async.done()
+                : bench.quorums()
+                        .askAll(
+                                known.get(0).group(),
+                                bench.site(),
+                                it -> bench.marks().of(it, known.get(0)));
+        return othersVote.thenCompose(
+                vote -> remains.leftOut() == Remains.LeftOut.DAMAGE && remains.isSpare() && !isReplaced
+                        ? delete(from)
+                        : keep(from));
     }
 
-    private void record(Folder from, String fate) {
+    private CompletableFuture<Void> keep(Folder from) {
+        kept.add(from.rows.remains());
+        close(
+                from,
+                Event.REMAINS_KEPT,
+                "is kept in aside/, as what cannot be read of it may be the last copy of a write");
+        return Async.done();
+    }
+
+    private CompletableFuture<Void> delete(Folder from) {
+        return from.rows.remains().delete().thenRun(() -> close(from, Event.REMAINS_CARRIED, "is deleted"));
+    }
+
+    private void close(Folder from, Event event, String fate) {
+        folders.remove(from);
         bench.ports()
                 .events()
                 .record(
-                        Event.REMAINS_CARRIED,
+                        event,
                         "",
                         "%s: the folder that it set aside gave %d rows to other replicas, and %s"
                                 .formatted(run.self(), from.carried.rows(), fate));

@@ -51,8 +51,13 @@ public final class LoggingEventListener implements EventListener {
 
     private static Level levelOf(Event event) {
         return switch (event) {
-            case INVARIANT_BROKEN, CORRUPT_ROW, FACT_UNREADABLE, DISK_FAILED, REPLICA_SET_ASIDE, REPLICAS_DIFFERED ->
-                Level.ERROR;
+            case INVARIANT_BROKEN,
+                    CORRUPT_ROW,
+                    FACT_UNREADABLE,
+                    DISK_FAILED,
+                    REPLICA_SET_ASIDE,
+                    REMAINS_KEPT,
+                    REPLICAS_DIFFERED -> Level.ERROR;
             case LEASE_LAPSED, HANDSHAKE_OUTWAITED, STEP_FAILED, ORDER_VOID -> Level.WARN;
             case READ_REPAIRED, REQUEST_REPEATED, LOAD_OVERTAKEN, LOG_TRIMMED, FILE_BUILT_AGAIN -> Level.DEBUG;
             default -> Level.INFO;

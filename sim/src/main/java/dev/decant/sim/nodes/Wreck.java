@@ -1,0 +1,31 @@
+package dev.decant.sim.nodes;
+
+import dev.decant.store.port.Disk;
+import dev.decant.store.port.DiskBatch;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What the files of a damaged folder show when they are read one by one.
+ *
+ * @param readErrors so many scans of its rows fail before the first works
+ */
+record Wreck(DiskImage shown, boolean hasHoles, int readErrors) {
+    static final Wreck UNREADABLE = new Wreck(DiskImage.EMPTY, true, 0);
+
+    /** A deleted entry shows again, also through a hole in a later one. */
+    static Wreck of(DiskImage image, DiskImage deleted, BooleanSupplier isHole, int readErrors) {
+        DiskBatch intact = new DiskBatch();
+        boolean[] hasHoles = {false};
+        for (Disk.Column column : Disk.Column.values()) {
+            image.scan(column, new byte[0], DiskImage.END, (key, value) -> {
+                if (isHole.getAsBoolean()) {
+                    hasHoles[0] = true;
+                } else {
+                    intact.put(column, key, value);
+                }
+                return true;
+            });
+        }
+        return new Wreck(deleted.after(intact.changes()), hasHoles[0], readErrors);
+    }
+}
