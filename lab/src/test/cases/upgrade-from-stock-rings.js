@@ -1,7 +1,7 @@
 // release: 8daf97dd
 // cluster: --sites 3 --nodes 1 --shared-ring --catalog-ring --servers 2 --movers 1 --lease 6s --delay 40ms --node-heap 384 --frugal
 // The tables and the catalog are on Cassandra's own daemon. They are upgraded under checked traffic, and a site is lost for good
-// while they are copied. The upgrade must wait for it, say so, and go on once it is retired. One row has a wrong checksum, and must
+// while they are copied. The upgrade must wait for it, say so, and go on once it is retired and fenced by hand. One row has a wrong checksum, and must
 // stop its table's copy until a client replaces it.
 'use strict';
 const {fs, crypto, say, dir, cluster, of, east, west, execFileSync, spawnSync, must, promise, probe, noise, call, until, create, write, kill, decant} = require('./lib');
@@ -66,6 +66,14 @@ probe('upgrade-from-stock-rings', async () => {
   await answer(east, 'PUT', '/v1/background', {});
   await run.says(/Step 5.*waiting for table /);
   must((await answer(east, 'POST', '/v1/retirements', {sites: [lost]})).status < 300, 'no retirement');
+  // Decant cannot fence a stock ring. The cut stands for the operator's firewall.
+  for (const fenced = new Set(); fenced.size < 2;) {
+    const [, ring, statements] = (await run.says(/you to fence stock ring/)).match(/stock ring (\S+)\. .*Only then run: (.*);$/);
+    if (fenced.has(ring)) continue;
+    same((await answer(east, 'GET', '/v1/sites')).json.sites.find(it => it.name === lost).state, 'retiring', 'a site that a ring is still open to');
+    for (const statement of statements.split('; ')) await cql(of('storage', east.site, ring).find(p => p.cql), statement);
+    fenced.add(ring);
+  }
   await run.says(/Step 5.*waiting for table damaged: .*checksum/);
   same((await call(east, 'GET', damaged)).json.code, 'corrupt-document', 'a damaged document');
   await answer(west, 'PUT', damaged, {n: 1});

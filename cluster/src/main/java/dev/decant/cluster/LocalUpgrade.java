@@ -28,6 +28,7 @@ public final class LocalUpgrade {
     private final LocalCluster cluster;
     private final ClusterStarter starter;
     private final String site;
+    private final Set<String> retired = new HashSet<>();
 
     /** @param site the one to work from, if not the first */
     public LocalUpgrade(Path dir, Optional<String> site) {
@@ -74,6 +75,11 @@ public final class LocalUpgrade {
             newNodes().forEach(this::startIfDead);
             return files.plan();
         });
+    }
+
+    /** For sites that were retired after they had got new nodes. */
+    public void leaveAlone(List<String> sites) {
+        retired.addAll(sites);
     }
 
     public void stop(Role role) {
@@ -174,7 +180,11 @@ public final class LocalUpgrade {
 
     /** Those that are not retired, once the new nodes are listed. */
     private List<String> sites() {
-        return newNodes().stream().map(ClusterProcess::site).distinct().toList();
+        return newNodes().stream()
+                .map(ClusterProcess::site)
+                .filter(it -> !retired.contains(it))
+                .distinct()
+                .toList();
     }
 
     private List<ClusterProcess> services(Role role) {

@@ -5,6 +5,7 @@ import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.move.StepWork;
+import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.List;
@@ -23,6 +24,11 @@ public interface MoverPlugin {
     /** Lets it keep steps away from storages that still lack rows. */
     default StepWork around(StepWork work) {
         return work;
+    }
+
+    /** Lets it keep a retired site's rows from coming in by its way. */
+    default SiteFence around(SiteFence fence) {
+        return fence;
     }
 
     default List<PeriodicTask> routines(MoverMembership membership, PassRunner passes) {

@@ -61,7 +61,7 @@ public final class OldCatalog implements AutoCloseable {
     public void shut(List<String> sites) {
         sites.forEach(site -> of(site).shut());
         shared().shut();
-        ring.requireAgreement(sites);
+        ring.requireAgreement(sites::contains);
     }
 
     public boolean isShut() {

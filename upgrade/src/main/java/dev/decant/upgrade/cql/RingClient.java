@@ -42,9 +42,10 @@ public final class RingClient {
 
     private CompletableFuture<List<MetadataRow>> readCatalog(
             String keyColumn, MetadataPartition partition, String from, int limit) {
+        String shelf = partition.name().split("#", 2)[0];
         return catalog.prepare(LINES.replace("KEY", keyColumn))
-                .thenCompose(select -> catalog.execute(
-                        select.bind(partition.name(), partition.name(), from, limit), StatementProfile.QUICK))
+                .thenCompose(select ->
+                        catalog.execute(select.bind(shelf, partition.name(), from, limit), StatementProfile.QUICK))
                 .thenApply(answer -> {
                     List<MetadataRow> lines = new ArrayList<>();
                     answer.currentPage().forEach(found -> lines.add(OldCatalog.rowOf(found)));

@@ -1,6 +1,5 @@
 package dev.decant.upgrade.cql;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,13 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contactPoints {@code host:port} of some of this site's nodes
  * @param username null, like the password and {@code tls}, where the ring asks for none
+ * @param bulk null for a stock ring. Its content is of no use any more
  */
-@JsonIgnoreProperties("bulk")
 public record RingConfig(
         List<String> contactPoints,
         @Nullable String username,
         @Nullable String password,
-        @Nullable Tls tls) {
+        @Nullable Tls tls,
+        @Nullable Object bulk) {
     /**
      * Paths of PEM files. A node's certificate must name its address.
      *
@@ -48,6 +48,10 @@ public record RingConfig(
         if ((username == null) != (password == null)) {
             throw new IllegalArgumentException("give a ring both a username and a password, or neither");
         }
+    }
+
+    boolean isStock() {
+        return bulk == null;
     }
 
     List<InetSocketAddress> addresses() {

@@ -12,16 +12,14 @@ import dev.decant.protocol.port.Unavailable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One ring, for a command that may block. What the ring fails to do is {@link Unavailable}. */
-public final class RingTool implements AutoCloseable {
+final class RingTool implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final String name;
@@ -30,30 +28,10 @@ public final class RingTool implements AutoCloseable {
     /** The schema is read and changed through one node, so that each statement can follow the last at once. */
     private @Nullable Node schemaNode;
 
-    public RingTool(RingsConfig config, String name) {
+    RingTool(RingsConfig config, String name) {
         this.name = name;
         this.session = DriverSettings.connect(config, name);
         session.setSchemaMetadataEnabled(false);
-    }
-
-    /** Takes retired sites out of the keyspaces that they share with the others, so that a read at every replica can do without them. */
-    public void leaveOut(List<String> retired, List<String> remaining) {
-        for (Row keyspace : schema("SELECT keyspace_name, replication FROM system_schema.keyspaces")) {
-            String keyspaceName = String.valueOf(keyspace.getString(0));
-            Map<String, String> replication =
-                    new TreeMap<>(requireNonNull(keyspace.getMap(1, String.class, String.class)));
-            // A marker of a fence names only retired sites.
-            if (keyspaceName.startsWith(Keyspaces.PREFIX)
-                    && remaining.stream().anyMatch(replication::containsKey)
-                    && replication.keySet().removeAll(retired)) {
-                alter("ALTER KEYSPACE %s WITH replication = %s"
-                        .formatted(
-                                keyspaceName,
-                                replication.entrySet().stream()
-                                        .map(it -> "'%s': '%s'".formatted(it.getKey(), it.getValue()))
-                                        .collect(Collectors.joining(", ", "{", "}"))));
-            }
-        }
     }
 
     void run(SimpleStatement statement) {
@@ -85,11 +63,11 @@ public final class RingTool implements AutoCloseable {
     }
 
     /** The driver's own check passes over the nodes of other sites, since it has no connection to them. */
-    void requireAgreement(List<String> sites) {
+    void requireAgreement(Predicate<String> sites) {
         UUID version = schema("SELECT schema_version FROM system.local").get(0).getUuid(0);
         List<String> behind = schema("SELECT peer, schema_version, data_center FROM system.peers_v2").stream()
                 .filter(peer ->
-                        !Objects.equals(version, peer.getUuid(1)) && sites.contains(String.valueOf(peer.getString(2))))
+                        !Objects.equals(version, peer.getUuid(1)) && sites.test(String.valueOf(peer.getString(2))))
                 .map(peer -> requireNonNull(peer.getInetAddress(0)).getHostAddress())
                 .toList();
         if (!behind.isEmpty()) {

@@ -2,11 +2,13 @@ package dev.decant.upgrade.plugin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.server.UpgradeStage;
 import dev.decant.server.UpgradeWatch;
 import dev.decant.server.access.FirstToken;
@@ -17,16 +19,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** The catalog of a process that may run beside the earlier release. */
-record BothCatalogs(MetadataStore own, OldReads old, UpgradeWatch watch) implements MetadataStore {
+record BothCatalogs(MetadataStore own, MetadataReads.Source old, LateDeletions lateDeletions, UpgradeWatch watch)
+        implements MetadataStore {
     private static final List<MetadataPartition> FOLLOWED = List.of(Tokens.PARTITION, FirstToken.PARTITION);
 
-    interface OldReads {
-        CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit);
-    }
+    private static final String FACTS = Catalog.partitionOf("").name();
 
     /** An old server can make or revoke a token, and that must take effect here as soon as anywhere. */
     @Override
     public CompletableFuture<List<MetadataRow>> read(MetadataPartition partition, String from, int limit) {
+        if (partition.name().startsWith(FACTS)) {
+            return lateDeletions.read(partition.name().substring(FACTS.length()), from, limit);
+        }
         if (watch.hasReached(UpgradeStage.COPYING) || !FOLLOWED.contains(partition)) {
             return own.read(partition, from, limit);
         }

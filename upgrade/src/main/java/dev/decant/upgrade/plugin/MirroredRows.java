@@ -31,10 +31,10 @@ final class MirroredRows implements RowStore {
 
     /** Where else a storage has rows, as last seen. Once that is nowhere, it stays so. */
     private static final class Known {
-        CompletableFuture<Optional<Storage>> onRing;
+        CompletableFuture<Optional<OldStorages.Entry>> onRing;
         long askedAt;
 
-        Known(CompletableFuture<Optional<Storage>> onRing, long askedAt) {
+        Known(CompletableFuture<Optional<OldStorages.Entry>> onRing, long askedAt) {
             this.onRing = onRing;
             this.askedAt = askedAt;
         }
@@ -44,13 +44,15 @@ final class MirroredRows implements RowStore {
     private final RowStore old;
     private final Ports either;
     private final OldStorages storages;
+    private final LateDeletions lateDeletions;
     private final BooleanSupplier isDone;
     private final Map<String, Known> known = new HashMap<>();
 
-    MirroredRows(Ports own, RowStore old, OldStorages storages, BooleanSupplier isDone) {
+    MirroredRows(Ports own, RowStore old, OldStorages storages, LateDeletions lateDeletions, BooleanSupplier isDone) {
         this.own = own;
         this.old = old;
         this.storages = storages;
+        this.lateDeletions = lateDeletions;
         this.isDone = isDone;
         this.either = new Ports(own.loop(), own.metadata(), new ByGroups(), own.capacity(), own.wakeup(), own.events());
     }
@@ -93,7 +95,7 @@ final class MirroredRows implements RowStore {
         return route(
                 storage,
                 Async::done,
-                ring -> ask(storage).thenAccept(now -> {
+                ring -> storages.uncopied(storage).thenAccept(now -> {
                     if (now.isPresent()) {
                         throw new RequestRefused(
                                 RequestRefused.Kind.CONFLICT,
@@ -113,28 +115,28 @@ final class MirroredRows implements RowStore {
             known.clear();
             return alone.get();
         }
-        return onRing(storage).thenCompose(ring -> ring.map(mirrored).orElseGet(alone));
+        return onRing(storage)
+                .thenCompose(entry -> entry.map(it -> lateDeletions
+                                .requireNoneLately(it.table())
+                                .thenCompose(none -> mirrored.apply(it.onRing())))
+                        .orElseGet(alone));
     }
 
     /** Only the first request for a storage waits for the catalog. */
-    private CompletableFuture<Optional<Storage>> onRing(Storage storage) {
+    private CompletableFuture<Optional<OldStorages.Entry>> onRing(Storage storage) {
         long now = own.loop().nanos();
         Known last = known.get(storage.id());
         if (last == null || last.onRing.isCompletedExceptionally()) {
-            Known first = new Known(ask(storage), now);
+            Known first = new Known(storages.uncopied(storage), now);
             known.put(storage.id(), first);
             return first.onRing;
         }
         if (last.onRing.getNow(Optional.empty()).isPresent() && now - last.askedAt > LOOK_AGAIN_AFTER.toNanos()) {
             last.askedAt = now;
-            CompletableFuture<Optional<Storage>> again = ask(storage);
+            CompletableFuture<Optional<OldStorages.Entry>> again = storages.uncopied(storage);
             Async.bestEffort(again.thenAccept(ring -> last.onRing = ring.isEmpty() ? again : last.onRing));
         }
         return last.onRing;
-    }
-
-    private CompletableFuture<Optional<Storage>> ask(Storage storage) {
-        return storages.uncopied(storage).thenApply(entry -> entry.map(OldStorages.Entry::onRing));
     }
 
     /** A storage that names no group is on a ring. */

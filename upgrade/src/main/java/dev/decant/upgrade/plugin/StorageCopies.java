@@ -9,6 +9,7 @@ import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.move.StepWork;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
@@ -16,6 +17,7 @@ import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.UpgradeStage;
 import dev.decant.server.UpgradeWatch;
+import dev.decant.upgrade.cql.RingFence;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,6 +42,7 @@ final class StorageCopies implements MoverPlugin {
     private final OldStorages storages;
     private final UpgradeWatch watch;
     private final RingChunks chunks;
+    private final RingFence oldFence;
     private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> AT_ONCE);
     private final Set<String> queued = new HashSet<>();
     private final Set<String> running = new HashSet<>();
@@ -49,12 +52,19 @@ final class StorageCopies implements MoverPlugin {
     @SuppressWarnings("NullAway.Init") // the mover asks for the routines before it does anything
     private PassRunner passes;
 
-    StorageCopies(Ports ports, Settings settings, OldStorages storages, UpgradeWatch watch, RingChunks chunks) {
+    StorageCopies(
+            Ports ports,
+            Settings settings,
+            OldStorages storages,
+            UpgradeWatch watch,
+            RingChunks chunks,
+            RingFence oldFence) {
         this.ports = ports;
         this.settings = settings;
         this.storages = storages;
         this.watch = watch;
         this.chunks = chunks;
+        this.oldFence = oldFence;
     }
 
     @Override
@@ -65,6 +75,11 @@ final class StorageCopies implements MoverPlugin {
     @Override
     public StepWork around(StepWork work) {
         return new StepsAfterCopy(work, this::requireCopied);
+    }
+
+    @Override
+    public SiteFence around(SiteFence fence) {
+        return new BothFences(ports.loop(), fence, oldFence::require, this::isOver);
     }
 
     @Override

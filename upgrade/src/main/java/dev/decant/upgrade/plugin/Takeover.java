@@ -9,6 +9,7 @@ import dev.decant.server.UpgradeStage;
 import dev.decant.server.UpgradeWatch;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.upgrade.cql.RingClient;
+import dev.decant.upgrade.cql.RingFence;
 import dev.decant.upgrade.cql.RingsConfig;
 import dev.decant.wire.process.NettyLoop;
 import java.time.Duration;
@@ -25,10 +26,17 @@ public final class Takeover implements UpgradePlugin {
         OldStorages storages = new OldStorages(own.metadata());
         // Requests that began on both stores may end first.
         watch.when(UpgradeStage.DONE).thenRun(() -> loop.after(Duration.ofMinutes(1), rings::close));
+        LateDeletions lateDeletions = new LateDeletions(
+                loop, own.metadata()::read, rings::readCatalog, () -> watch.hasReached(UpgradeStage.COPYING));
         Ports ports = new Ports(
                 loop,
-                new BothCatalogs(own.metadata(), rings::readCatalog, watch),
-                new MirroredRows(own, new OldRows(rings.rows()), storages, () -> watch.hasReached(UpgradeStage.DONE)),
+                new BothCatalogs(own.metadata(), rings::readCatalog, lateDeletions, watch),
+                new MirroredRows(
+                        own,
+                        new OldRows(rings.rows()),
+                        storages,
+                        lateDeletions,
+                        () -> watch.hasReached(UpgradeStage.DONE)),
                 own.capacity(),
                 own.wakeup(),
                 own.events());
@@ -40,7 +48,13 @@ public final class Takeover implements UpgradePlugin {
 
             @Override
             public MoverPlugin mover(Settings settings) {
-                return new StorageCopies(own, settings, storages, watch, new RingChunks(store, settings, rings.rows()));
+                return new StorageCopies(
+                        own,
+                        settings,
+                        storages,
+                        watch,
+                        new RingChunks(store, settings, rings.rows()),
+                        new RingFence(config));
             }
         };
     }

@@ -17,6 +17,7 @@ import dev.decant.server.FoundingPlan;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.upgrade.cql.OldCatalog;
 import dev.decant.upgrade.cql.RingsConfig;
+import dev.decant.upgrade.plugin.FactConversion;
 import dev.decant.upgrade.plugin.OldStorages;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -15,6 +15,9 @@ public interface Installation {
     /** Has the new nodes of these sites running. */
     FoundingPlan startNodes(List<String> sites);
 
+    /** No process of these sites is started, stopped or waited for from now on. */
+    default void leaveAlone(List<String> retired) {}
+
     default void stopOldMovers() {}
 
     default void startOldMovers() {}

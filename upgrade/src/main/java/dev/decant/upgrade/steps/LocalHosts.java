@@ -22,6 +22,11 @@ public record LocalHosts(LocalUpgrade cluster, Config config) implements Install
     }
 
     @Override
+    public void leaveAlone(List<String> retired) {
+        cluster.leaveAlone(retired);
+    }
+
+    @Override
     public void stopOldMovers() {
         cluster.stop(ClusterProcess.Role.MOVER);
     }

@@ -6,7 +6,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.sites.SiteFacts;
 import dev.decant.server.Config;
 import dev.decant.server.UpgradeStage;
-import dev.decant.upgrade.cql.RingTool;
+import dev.decant.upgrade.cql.RingFence;
 import dev.decant.upgrade.cql.RingsConfig;
 import dev.decant.upgrade.plugin.CopyReport;
 import dev.decant.upgrade.plugin.OldStorages;
@@ -49,11 +49,11 @@ public final class Upgrade implements AutoCloseable {
     private final Listener listener;
     private final Duration silence;
     private final NewCluster fresh;
+    private final RingFence oldFence;
     private @Nullable OldCluster old;
     private final Set<String> said = new HashSet<>();
     private int step = 1;
     private boolean areLeasesOver;
-    private List<String> leftOut = List.of();
 
     public Upgrade(Installation hosts, Listener listener) {
         this.hosts = hosts;
@@ -64,6 +64,7 @@ public final class Upgrade implements AutoCloseable {
                         "the configuration has no \"storage\": render with upgradeFrom, as docs/upgrading.md says")));
         this.silence = Collections.max(List.of(config.lease(), LEAST_SILENCE));
         this.fresh = new NewCluster(config, silence);
+        this.oldFence = new RingFence(rings);
     }
 
     /** Gives what is left for the operator to do, or nothing if it was still waiting when the time had passed. */
@@ -265,18 +266,12 @@ public final class Upgrade implements AutoCloseable {
                         ofSilent));
     }
 
-    /** Also tells the old rings of a site that has been retired during the upgrade. */
+    /** Nothing goes on while the old rings are open to a site that has been retired during the upgrade. */
     private List<String> remainingSites() {
         List<String> sites = fresh.sites();
         List<String> retired = retiredMeanwhile(sites);
-        if (!retired.equals(leftOut)) {
-            for (String name : rings.ringNames()) {
-                try (RingTool ring = new RingTool(rings, name)) {
-                    ring.leaveOut(retired, sites);
-                }
-            }
-            leftOut = retired;
-        }
+        hosts.leaveAlone(retired);
+        oldFence.require(retired);
         return sites;
     }
 
@@ -289,6 +284,7 @@ public final class Upgrade implements AutoCloseable {
     private String finish() {
         step = 6;
         say("Every table is on the new nodes");
+        hosts.leaveAlone(retiredMeanwhile(fresh.sites()));
         hosts.restartServers(true);
         hosts.startNewMovers();
         fresh.spreadCatalog();

@@ -1,4 +1,4 @@
-package dev.decant.upgrade.steps;
+package dev.decant.upgrade.plugin;
 
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
@@ -15,8 +15,8 @@ import java.util.function.UnaryOperator;
  *
  * @param convert the same storage in the store
  */
-record FactConversion(UnaryOperator<Storage> convert) {
-    Fact of(Fact fact) {
+public record FactConversion(UnaryOperator<Storage> convert) {
+    public Fact of(Fact fact) {
         return fact instanceof Fact.Reached reached ? new Fact.Reached(of(reached.order()), reached.step()) : fact;
     }
 
@@ -35,7 +35,7 @@ record FactConversion(UnaryOperator<Storage> convert) {
     }
 
     /** Those that are not purged, less the targets of orders that no mover has touched: the new movers fill those. */
-    static List<Storage> withRows(TableIncarnation table, List<String> sites) {
+    public static List<Storage> withRows(TableIncarnation table, List<String> sites) {
         return table.storages(sites).stream()
                 .filter(storage -> table.orders().stream().anyMatch(it -> hasUsed(it, storage)))
                 .toList();
