@@ -83,10 +83,9 @@ public final class Tables {
         return Busiest.of(transport, "tables", by, limit);
     }
 
-    /** Like {@link #list(String)}, with each table's {@link Table#bytes}. */
+    /** Like {@link #list(String)}, with each table's {@link Table#bytes}. A server of 0.2.0 leaves those null. */
     public Listing<Table> listWithSizes(@Nullable String prefix) {
-        return new Listing<>(
-                transport, Request.get("tables").query("prefix", prefix).query("sizes", true), "tables", Table.class);
+        return list(prefix).withIfKnown("sizes");
     }
 
     public Listing<Table> list() {

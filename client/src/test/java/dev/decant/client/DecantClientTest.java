@@ -46,6 +46,16 @@ class DecantClientTest {
     }
 
     @Test
+    void aServerThatKnowsNoSizesStillListsItsTables() {
+        server.answers(400, problem("invalid-query")).answers(200, "{\"tables\": [" + TABLE + "]}");
+
+        assertThat(to(server.url()).build().tables().listWithSizes(null).stream()
+                        .map(Table::name))
+                .containsExactly("reviews");
+        assertThat(server.heard).extracting(it -> it.line().contains("sizes")).containsExactly(true, false);
+    }
+
+    @Test
     void aMissingDocumentIsEmptyButAMissingTableIsRefused() {
         server.answers(404, problem("document-not-found")).answers(404, problem("table-not-found"));
 
