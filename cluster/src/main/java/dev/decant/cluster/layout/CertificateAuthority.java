@@ -1,7 +1,6 @@
 package dev.decant.cluster.layout;
 
 import java.io.IOException;
-import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -19,6 +18,7 @@ import java.util.Date;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -26,7 +26,11 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
@@ -50,12 +54,12 @@ public final class CertificateAuthority {
     private static final Duration ISSUED_INCARNATION = Duration.ofDays(825);
     private static final Duration SLOW_CLOCKS = Duration.ofDays(1);
 
-    private final X500Name name;
+    private final X509CertificateHolder own;
     private final PrivateKey key;
     private final Path certificateFile;
 
-    private CertificateAuthority(X500Name name, PrivateKey key, Path certificateFile) {
-        this.name = name;
+    private CertificateAuthority(X509CertificateHolder own, PrivateKey key, Path certificateFile) {
+        this.own = own;
         this.key = key;
         this.certificateFile = certificateFile;
     }
@@ -67,30 +71,67 @@ public final class CertificateAuthority {
             if (!Files.exists(generation.resolve(KEY))) {
                 create(generation);
             }
+            identify(generation);
             trusted.append(Credentials.read(generation.resolve(CERTIFICATE), WHOLE_PEM));
         }
         Path signer = generations.get(0);
-        try (Reader reader = new StringReader(Credentials.read(signer.resolve(KEY), WHOLE_PEM))) {
-            PrivateKeyInfo key = (PrivateKeyInfo) new PEMParser(reader).readObject();
-            return new CertificateAuthority(
-                    nameOf(signer),
-                    new JcaPEMKeyConverter().getPrivateKey(key),
-                    WholeFile.write(folder.resolve(TRUSTED), trusted));
+        return new CertificateAuthority(
+                certificateOf(signer), keyOf(signer), WholeFile.write(folder.resolve(TRUSTED), trusted));
+    }
+
+    /** Strict clients need an identifier of the key, which 0.5.0 left out. The name and the key stay, so whoever trusts the certificate without it trusts all the same. */
+    private static void identify(Path generation) throws IOException {
+        X509CertificateHolder own = certificateOf(generation);
+        if (own.getExtension(Extension.subjectKeyIdentifier) == null) {
+            X509v3CertificateBuilder again = new X509v3CertificateBuilder(
+                    own.getSubject(),
+                    newSerial(),
+                    own.getNotBefore(),
+                    own.getNotAfter(),
+                    own.getSubject(),
+                    own.getSubjectPublicKeyInfo());
+            writeOwn(generation, again, own.getSubjectPublicKeyInfo(), keyOf(generation));
+        }
+    }
+
+    private static void writeOwn(
+            Path generation, X509v3CertificateBuilder draft, SubjectPublicKeyInfo own, PrivateKey key)
+            throws IOException {
+        draft.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+                .addExtension(Extension.subjectKeyIdentifier, false, identifierOf(own));
+        WholeFile.write(generation.resolve(CERTIFICATE), signed(draft, key));
+    }
+
+    private static SubjectKeyIdentifier identifierOf(SubjectPublicKeyInfo key) {
+        return new BcX509ExtensionUtils().createSubjectKeyIdentifier(key);
+    }
+
+    private static SubjectPublicKeyInfo publicOf(KeyPair pair) {
+        return SubjectPublicKeyInfo.getInstance(pair.getPublic().getEncoded());
+    }
+
+    private static X509CertificateHolder certificateOf(Path generation) throws IOException {
+        return (X509CertificateHolder) parse(generation.resolve(CERTIFICATE));
+    }
+
+    private static PrivateKey keyOf(Path generation) throws IOException {
+        return new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parse(generation.resolve(KEY)));
+    }
+
+    private static Object parse(Path file) throws IOException {
+        try (PEMParser parser = new PEMParser(new StringReader(Credentials.read(file, WHOLE_PEM)))) {
+            return parser.readObject();
         }
     }
 
     private static void create(Path generation) throws IOException {
         KeyPair pair = newKeyPair();
-        X509v3CertificateBuilder own = draft(nameOf(generation), nameOf(generation), pair, OWN_INCARNATION)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        WholeFile.write(generation.resolve(CERTIFICATE), signed(own, pair.getPrivate()));
+        // Some clients try only the first authority of a name, and may trust several deployments.
+        X500Name name = new X500Name(
+                "CN=Decant authority %s %016x".formatted(generation.getFileName(), new SecureRandom().nextLong()));
+        writeOwn(generation, draft(name, name, pair, OWN_INCARNATION), publicOf(pair), pair.getPrivate());
         WholeFile.write(generation.resolve(KEY), pem(new JcaPKCS8Generator(pair.getPrivate(), null)));
-    }
-
-    /** Each has its own, as some clients try only the first authority of a name. */
-    private static X500Name nameOf(Path generation) {
-        return new X500Name("CN=Decant authority " + generation.getFileName());
     }
 
     public Path certificateFile() {
@@ -102,11 +143,22 @@ public final class CertificateAuthority {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         KeyPair pair = newKeyPair();
         int form = IPAddress.isValid(address) ? GeneralName.iPAddress : GeneralName.dNSName;
-        X509v3CertificateBuilder draft = draft(name, new X500Name("CN=" + process), pair, ISSUED_INCARNATION)
+        X509v3CertificateBuilder draft = draft(
+                        own.getSubject(), new X500Name("CN=" + process), pair, ISSUED_INCARNATION)
+                .addExtension(Extension.subjectKeyIdentifier, false, identifierOf(publicOf(pair)))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new AuthorityKeyIdentifier(SubjectKeyIdentifier.fromExtensions(own.getExtensions())
+                                .getKeyIdentifier()))
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(form, address)))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
         files.add(TRUSTED, Files.readString(certificateFile))
                 .add(IDENTITY, pem(new JcaPKCS8Generator(pair.getPrivate(), null)) + signed(draft, key));
+    }
+
+    private static BigInteger newSerial() {
+        return new BigInteger(127, new SecureRandom());
     }
 
     private static KeyPair newKeyPair() {
@@ -124,7 +176,7 @@ public final class CertificateAuthority {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                 issuer,
-                new BigInteger(127, new SecureRandom()),
+                newSerial(),
                 Date.from(now.minus(SLOW_CLOCKS)),
                 Date.from(now.plus(incarnation)),
                 subject,
