@@ -5,6 +5,7 @@ import dev.decant.mover.config.Durations;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
@@ -124,6 +125,9 @@ public final class ClusterCommand {
             @Option(names = "--to", paramLabel = "OTHER", description = "Lose only what SITE sends to this site.")
                     String to,
             @Mixin Dir dir) {
+        if (site.equals(to) || dir.cluster().sites().equals(List.of(site))) {
+            throw new ClusterException("a site can be cut off only from another");
+        }
         if (to == null) {
             dir.cluster().cut(site);
         } else {

@@ -108,6 +108,10 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster attach(Path dir) {
         ClusterFolder folder = new ClusterFolder(dir);
         ClusterFile.read(folder.clusterFile());
+        if (Files.isDirectory(dir.resolve("hosts")) && Files.exists(dir.resolve("rings.json"))) {
+            throw new ClusterException(
+                    dir + " was rendered for real hosts, and is no local cluster: use each host's control script");
+        }
         return new LocalCluster(folder);
     }
 
@@ -373,6 +377,9 @@ public final class LocalCluster implements AutoCloseable {
      * once what is held.
      */
     public void lag(String ring, Duration oneWay) {
+        if (oneWay.isNegative()) {
+            throw new ClusterException("a lag cannot be negative");
+        }
         List<String> rings = processes(Role.STORAGE).stream()
                 .map(ClusterProcess::ring)
                 .distinct()

@@ -6,6 +6,7 @@ import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,6 +80,12 @@ public final class DeployCommand {
             @Parameters(paramLabel = "TOPOLOGY", description = "The topology file.") Path source,
             @Option(names = "--out", required = true, paramLabel = "DIR", description = "As it was rendered.")
                     Path out) {
+        if (!Files.isDirectory(out.resolve("secrets"))) {
+            throw new ClusterException(out + " has no secrets to replace: name the folder that was rendered");
+        }
+        if (TopologyFile.read(source).plaintext()) {
+            throw new ClusterException("with plaintext, processes use neither a storage secret nor an authority");
+        }
         // First as it is, so that a mistake in the topology takes no step.
         render(source, out);
         try {

@@ -28,7 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Writes {@code hosts/HOST/} for every host, {@code secrets/}, {@code rings.json} and {@code cluster.json}. */
+/** Writes {@code hosts/HOST/} for every host, {@code secrets/}, {@code rings.json}, {@code services.json} and {@code cluster.json}. */
 final class DeploymentWriter {
     private static final String MAIN = "dev.decant.cli.Decant";
 
@@ -41,6 +41,9 @@ final class DeploymentWriter {
     private final Path revocation;
     private final Optional<EarlierRender> earlier;
     private final NodeNames names;
+    private final ServiceNames serviceNames;
+    private final List<ServiceProcess> leftOut;
+    private final Optional<ClusterFile> lastListed;
     private final List<String> addedSites;
 
     /** For each host's control script: the name, role and port of its processes. */
@@ -55,8 +58,15 @@ final class DeploymentWriter {
         Optional<ClusterFile> listed =
                 Optional.of(out.resolve("cluster.json")).filter(Files::exists).map(ClusterFile::read);
         this.names = new NodeNames(out, listed);
+        this.serviceNames = new ServiceNames(out, listed);
         this.topology = file.topology()
-                .withRings(file.topology().rings().stream().map(names::name).toList());
+                .withProcesses(
+                        file.topology().rings().stream().map(names::name).toList(),
+                        file.topology().services().stream()
+                                .map(serviceNames::name)
+                                .toList());
+        this.leftOut = serviceNames.leftOut();
+        this.lastListed = listed;
         this.addedSites = topology.remainingSites().stream()
                 .filter(site -> listed.filter(it -> !it.sites().contains(site)).isPresent())
                 .toList();
@@ -123,8 +133,18 @@ final class DeploymentWriter {
     }
 
     List<String> advice() {
-        return Stream.concat(names.advice().stream(), addedSites.stream().map(this::adviceOn))
-                .toList();
+        List<String> advice = new ArrayList<>(names.advice());
+        for (ServiceProcess it : leftOut) {
+            boolean wasListed = lastListed.stream()
+                    .flatMap(last -> last.processes().stream())
+                    .anyMatch(last -> last.name().equals(it.name()));
+            if (wasListed && !topology.retired().contains(it.site())) {
+                advice.add("%s on %s is left out: stop it, as no later change reaches it"
+                        .formatted(it.name(), it.address()));
+            }
+        }
+        addedSites.forEach(site -> advice.add(adviceOn(site)));
+        return advice;
     }
 
     private String adviceOn(String addedSite) {
@@ -146,6 +166,7 @@ final class DeploymentWriter {
         }
         // Before the listing is replaced, which in an earlier release's folder is the only record of a ring.
         names.writeTo(out);
+        serviceNames.writeTo(out);
         ClusterFile.of(topology, credentials, node -> Path.of(paths.data(), node))
                 .write(listed);
         for (Ring ring : topology.rings()) {
@@ -157,6 +178,12 @@ final class DeploymentWriter {
         }
         for (ServiceProcess service : topology.services()) {
             writeService(service);
+        }
+        for (ServiceProcess it : leftOut) {
+            List<String> ofItsHost = processesByHost.get(it.address());
+            if (ofItsHost != null) {
+                ofItsHost.add(it.name() + " " + it.kind() + " " + it.port() + " left-out");
+            }
         }
         for (String host : processesByHost.keySet()) {
             writeControl(host);

@@ -59,9 +59,19 @@ public record Topology(
                 waits);
     }
 
-    public Topology withRings(List<Ring> others) {
+    public Topology withProcesses(List<Ring> otherRings, List<ServiceProcess> otherServices) {
         return new Topology(
-                name, sites, retired, others, placements, coldPlacements, catalogRing, services, lease, cluster, waits);
+                name,
+                sites,
+                retired,
+                otherRings,
+                placements,
+                coldPlacements,
+                catalogRing,
+                otherServices,
+                lease,
+                cluster,
+                waits);
     }
 
     public List<String> remainingSites() {

@@ -10,8 +10,8 @@ set -euo pipefail
 
 processes='${processes}'
 verb=${1:-}
-shift || true
-only=${1:-}
+only=${2:-}
+(($# <= 2)) || verb=
 
 pid() { cat "${state}/$name.pid" 2>/dev/null; }
 # The pattern is on no command line, or grep would find itself.
@@ -25,11 +25,25 @@ running() { started_here || among /proc/[0-9]*/cmdline; }
 says_ready() { printf 'GET /readyz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n' >&3 && read -r -t 5 _ code _ <&3 && [ "$code" = 200 ]; }
 listening() { (exec 3<>"/dev/tcp/${host}/$port" && { [ "$role" != storage ] || says_ready; }) 2>/dev/null; }
 
+# As when a render has changed the paths, or an earlier release's has changed a name.
+has_stranger() {
+  [ -z "$left_out" ] && ! running && (exec 3<>"/dev/tcp/${host}/$port") 2>/dev/null
+}
+
+refuse_stranger() {
+  echo "$name does not run, but another process listens on its port $port: stop that by hand"
+  failed=1
+}
+
 start() {
-  running && return
+  local java=${JAVA_HOME:+$JAVA_HOME/bin/}java
+  if [ -n "$left_out" ]; then report; return; fi
+  if running; then return; fi
+  if has_stranger; then refuse_stranger; return; fi
+  command -v "$java" >/dev/null || { echo "there is no $java" >&2; exit 1; }
   mkdir -p "${state}" "${logs}"
   set -m
-  MALLOC_ARENA_MAX=4 nohup "${JAVA_HOME:+$JAVA_HOME/bin/}java" "@${config}/$name/java.args" \
+  MALLOC_ARENA_MAX=4 nohup "$java" "@${config}/$name/java.args" \
     </dev/null >>"${logs}/$name.log" 2>&1 &
   echo $! >"${state}/$name.pid"
   set +m
@@ -45,8 +59,11 @@ signal() {
 }
 
 await_end() {
-  for _ in $(seq 7200); do started_here || return 0; sleep 0.1; done
-  kill -KILL "$(pid)"
+  for _ in $(seq 7200); do started_here || break; sleep 0.1; done
+  while started_here; do kill -KILL "$(pid)"; sleep 0.1; done
+  # A process loses its command line before its sockets.
+  for _ in $(seq 30); do has_stranger || return 0; sleep 0.1; done
+  refuse_stranger
 }
 
 await_port() {
@@ -57,7 +74,6 @@ await_port() {
 }
 
 go_on() {
-  [ "$role" = storage ] || return 0
   if ! running || listening; then
     report
   else
@@ -68,15 +84,30 @@ go_on() {
 failed=0
 report() {
   local now=listening
-  if ! running; then now="dead, see ${logs}/$name.log"; elif ! listening; then now=starting; fi
+  if has_stranger; then refuse_stranger; return; fi
+  if [ -n "$left_out" ]; then
+    now="is left out of the topology, but runs: control stop $name"
+  elif ! running; then
+    now="dead, see ${logs}/$name.log"
+  elif ! listening; then
+    now=starting
+  fi
   [ "$now" = listening ] || failed=1
   echo "$name $now"
 }
 
+# One that the topology has left out counts for as long as it runs.
+is_meant() {
+  case $only in '' | "$role" | "$name") ;; *) return 1 ;; esac
+  [[ $verb != go-on || $role = storage ]] && { [[ -z $left_out || $verb = stop* ]] || running; }
+}
+
 each() {
-  while read -r name role port; do
-    case $only in '' | "$role" | "$name") "$1" ;; esac
+  local found=
+  while read -r name role port left_out; do
+    if is_meant; then found=1; "$1"; fi
   done <<<"$processes"
+  [ -n "$found" ] || { echo "this host has no ${only:-process} for $verb" >&2; exit 2; }
 }
 
 case $verb in

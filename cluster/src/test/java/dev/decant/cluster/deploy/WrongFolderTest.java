@@ -1,0 +1,45 @@
+package dev.decant.cluster.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.cluster.ClusterCommand;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class WrongFolderTest {
+    private static final String TOPOLOGY = "../deploy/topology/small.yaml";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aRotationInAMistypedFolderFails() {
+        assertThat(run(new DeployCommand(), "rotate", TOPOLOGY, "--out", dir + "/typo"))
+                .isNotZero();
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void noVerbForLocalClustersPretendsToActOnRealHosts() {
+        assertThat(run(new DeployCommand(), "render", TOPOLOGY, "--out", dir.toString()))
+                .isZero();
+
+        for (String verb : new String[] {"down", "heal", "status"}) {
+            assertThat(run(new ClusterCommand(), verb, "--dir", dir.toString())).isNotZero();
+        }
+    }
+
+    private static int run(Object command, String... words) {
+        PrintWriter unheard = new PrintWriter(Writer.nullWriter());
+        return new CommandLine(command)
+                .registerConverter(Duration.class, Duration::parse)
+                .setOut(unheard)
+                .setErr(unheard)
+                .execute(words);
+    }
+}
