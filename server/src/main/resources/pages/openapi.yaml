@@ -1588,6 +1588,7 @@ components:
         - {const: table-exists, title: "409", description: "It is there, with another shape or before a restore."}
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
         - {const: version-collected, title: "409", description: "A restore gave an absent key a version from a time whose deletions the table has collected."}
+        - {const: reservation-overtaken, title: "412", description: "The key was written after a reservation of the batch, so this op would be out of order."}
         - {const: reservation-reused, title: "409", description: Another conditional write or patch has had this reservation.}
         - {const: table-not-upgraded, title: "409", description: "Conditions, patches and a `ttl` wait until the upgrade has copied the table."}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}

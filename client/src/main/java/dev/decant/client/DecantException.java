@@ -29,6 +29,7 @@ public abstract sealed class DecantException extends RuntimeException {
         /** Whether every try of a write with one reservation gets this refusal, so that no earlier try can have taken effect. */
         static boolean isRuling(@Nullable String code) {
             return "condition-failed".equals(code)
+                    || "reservation-overtaken".equals(code)
                     || "document-not-found".equals(code)
                     || "document-too-large".equals(code);
         }

@@ -139,6 +139,10 @@ public record Op(
         return op.equals("put") || op.equals("delete") || op.equals("patch");
     }
 
+    boolean isPlainWrite() {
+        return isWrite() && !op.equals("patch") && ifMatch == null && ifNoneMatch == null;
+    }
+
     boolean lacksReservation() {
         return isWrite() && reservation == null;
     }

@@ -94,7 +94,7 @@ record Writes(Transport transport) {
     }
 
     /**
-     * The ops' positions, by the requests that they go in. A write that was reserved before a get or restore of its key
+     * The ops' positions, by the requests that they go in. A write that was reserved before a get, restore, patch or condition of its key
      * might not go above the version that this finds or leaves, so it waits for the next stage. So does any write that
      * follows a get, or in a repeat of their request the get would find it.
      */
@@ -107,7 +107,10 @@ record Writes(Transport transport) {
             List<String> name = nameOf(op);
             Latest latest = byKey.getOrDefault(name, new Latest(0, op));
             boolean waits = (op.lacksReservation() && !latest.op().lacksReservation())
-                    || (!op.isGet() && latest.op().isGet());
+                    || (!op.isGet() && latest.op().isGet())
+                    || (op.lacksReservation()
+                            && op.isPlainWrite()
+                            && !latest.op().isPlainWrite());
             int stage = latest.stage() + (waits ? 1 : 0);
             byKey.put(name, new Latest(stage, op));
             if (stage == stages.size()) {

@@ -246,6 +246,22 @@ class DecantClientTest {
         }
     }
 
+    @Test
+    void aPlainWriteIsReservedOnlyOnceAnEarlierPatchOfItsKeyIsAnswered() {
+        for (String reservation : List.of("r1", "r2")) {
+            other.answers(200, results("{\"status\": 200, \"reservation\": \"" + reservation + "\"}"))
+                    .answers(200, results(found("1")));
+        }
+
+        to(other.url())
+                .build()
+                .batch(List.of(Op.patch("t", "k", "{}"), Op.delete("t", "k")))
+                .execute();
+
+        assertThat(other.heard.get(1).body()).contains("patch").doesNotContain("delete");
+        assertThat(other.heard.get(3).body()).contains("delete", "r2");
+    }
+
     /** Sent again, the first would be reserved above the second. */
     @Test
     void aWriteIsNotSentAfterAnEarlierOneOfItsKeyGotNoReservation() {

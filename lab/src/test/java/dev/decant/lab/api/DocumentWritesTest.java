@@ -23,6 +23,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.DocumentWrites;
+import dev.decant.server.api.WriteOrder;
 import dev.decant.server.api.WriteRequest;
 import dev.decant.server.http.Caller;
 import dev.decant.sim.Deployment;
@@ -41,7 +42,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,7 +152,7 @@ class DocumentWritesTest {
     void aBatchsWriteGoesAboveAnEarlierOneThatHasYetToLand() {
         world.await(one.write(TABLE, KEY, DOCUMENT, null, () -> true));
         for (int batches = 0; batches < 20; batches++) {
-            AtomicLong latest = new AtomicLong();
+            WriteOrder latest = new WriteOrder();
             CompletableFuture<Void> heldUp = new CompletableFuture<>();
             CompletableFuture<String> first =
                     two.write(TABLE, KEY, WriteRequest.plain(DOCUMENT), null, heardAfter(heldUp), latest);

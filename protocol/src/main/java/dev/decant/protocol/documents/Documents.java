@@ -79,13 +79,26 @@ public final class Documents {
 
     /** Empty if there is no such document, or it has been deleted. */
     public CompletableFuture<Optional<Row>> get(TableRef table, Key key) {
-        CompletableFuture<Optional<Row>> read =
-                guard.run(table, view -> serving(view).read(view.key(key)));
-        return read.thenApply(found -> found.filter(row -> !row.isDeletion()));
+        return row(table, key).thenApply(Documents::withoutMarker);
+    }
+
+    /** The same, with a deletion's marker. */
+    public CompletableFuture<Optional<Row>> row(TableRef table, Key key) {
+        return guard.run(table, view -> serving(view).read(view.key(key)));
+    }
+
+    private static Optional<Row> withoutMarker(Optional<Row> found) {
+        return found.filter(row -> !row.isDeletion());
     }
 
     /** Like {@link #get}, once this site has that write or one that overrules it. Otherwise it fails with {@link NotYet}. */
     public CompletableFuture<Optional<Row>> getAtLeast(
+            TableRef table, Key key, DocumentVersion version, Duration wait, BooleanSupplier isWanted) {
+        return rowAtLeast(table, key, version, wait, isWanted).thenApply(Documents::withoutMarker);
+    }
+
+    /** The same, with a deletion's marker. */
+    public CompletableFuture<Optional<Row>> rowAtLeast(
             TableRef table, Key key, DocumentVersion version, Duration wait, BooleanSupplier isWanted) {
         return new AwaitedRead(
                         ports.loop(),
@@ -96,8 +109,7 @@ public final class Documents {
                                         .thenApply(found -> found.filter(Row::isWritten)
                                                 .or(() -> collectedMarker(view, key, version)))),
                         version)
-                .within(wait, isWanted)
-                .thenApply(found -> found.filter(row -> !row.isDeletion()));
+                .within(wait, isWanted);
     }
 
     /** Every site had all writes up to the floor before any marker was left out. So if such a write's key is absent, it was deleted. */

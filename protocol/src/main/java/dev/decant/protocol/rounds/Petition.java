@@ -8,7 +8,9 @@ import java.util.function.BooleanSupplier;
 
 /** A request that waits for a round. */
 final class Petition {
-    final CompletableFuture<String> answer = new CompletableFuture<>();
+    /** An expiry gets no ruling. */
+    final CompletableFuture<Optional<Ruling>> answer = new CompletableFuture<>();
+
     final Change change;
     final BooleanSupplier isWanted;
     final long arrivedNanos;
@@ -43,7 +45,7 @@ final class Petition {
 
     void tell(Ruling ruling) {
         try {
-            answer.complete(ruling.answer(id.orElseThrow()));
+            answer.complete(Optional.of(ruling.requireFor(id.orElseThrow())));
         } catch (RequestRefused refusal) {
             answer.completeExceptionally(refusal);
         }

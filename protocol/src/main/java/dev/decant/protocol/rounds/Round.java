@@ -188,7 +188,7 @@ final class Round {
 
     private Optional<Row> judge(Petition petition, Optional<Row> row, Change.Moment now) {
         if (petition.change.kind() == Change.Kind.EXPIRY) {
-            answers.add(() -> petition.answer.complete(""));
+            answers.add(() -> petition.answer.complete(Optional.empty()));
             return petition.change.applyTo(subject.key(), row, now).row();
         }
         RequestId id = petition.id.orElseGet(() -> new RequestId(
@@ -222,9 +222,10 @@ final class Round {
         Ruling ruling = new Ruling(
                 id,
                 effect.kind(),
-                effect.kind() == Ruling.Kind.APPLIED
-                        ? effect.row().orElseThrow().shownVersion().toString()
-                        : "");
+                effect.row()
+                        .filter(Row::isWritten)
+                        .map(it -> it.shownVersion().toString())
+                        .orElse(""));
         rulings.put(id.name(), ruling);
         petition.isProposed = true;
         answers.add(() -> petition.tell(ruling));

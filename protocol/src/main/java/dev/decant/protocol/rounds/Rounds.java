@@ -49,6 +49,17 @@ public final class Rounds {
      */
     public CompletableFuture<String> write(
             TableRef table, Key key, Change change, Optional<RequestId> id, BooleanSupplier isWanted) {
+        return rule(table, key, change, id, isWanted).thenApply(Ruling::answer);
+    }
+
+    /** The same, but a refusal that holds for all tries is given, and not thrown. */
+    public CompletableFuture<Ruling> rule(
+            TableRef table, Key key, Change change, Optional<RequestId> id, BooleanSupplier isWanted) {
+        return petition(table, key, change, id, isWanted).thenApply(Optional::orElseThrow);
+    }
+
+    private CompletableFuture<Optional<Ruling>> petition(
+            TableRef table, Key key, Change change, Optional<RequestId> id, BooleanSupplier isWanted) {
         Petition petition = new Petition(change, id, isWanted, loop.nanos());
         return setting.views()
                 .hold(table)
@@ -68,7 +79,7 @@ public final class Rounds {
 
     /** Deletes the document if its deadline is of that site, and no later. */
     public CompletableFuture<?> expire(TableRef table, Key key, Amendments.Deadline passed) {
-        return unlessGone(write(table, key, Change.expiry(passed), Optional.empty(), () -> true));
+        return unlessGone(petition(table, key, Change.expiry(passed), Optional.empty(), () -> true));
     }
 
     /** Closes the epochs up to this one, after which the ballot groups forget them. */
@@ -93,12 +104,13 @@ public final class Rounds {
     }
 
     private CompletableFuture<?> finish(Subject subject) {
-        return unlessGone(write(subject.tableRef(), subject.key(), Change.NOTHING, Optional.empty(), () -> true));
+        return unlessGone(petition(subject.tableRef(), subject.key(), Change.NOTHING, Optional.empty(), () -> true));
     }
 
-    private static CompletableFuture<?> unlessGone(CompletableFuture<String> round) {
-        return round.exceptionallyCompose(failure ->
-                Async.cause(failure) instanceof RequestRefused ? completedFuture("") : failedFuture(failure));
+    private static CompletableFuture<?> unlessGone(CompletableFuture<Optional<Ruling>> round) {
+        return round.exceptionallyCompose(failure -> Async.cause(failure) instanceof RequestRefused
+                ? completedFuture(Optional.empty())
+                : failedFuture(failure));
     }
 
     /** The requests that wait for one key. */

@@ -3,18 +3,20 @@ package dev.decant.protocol.rounds;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.row.Coded;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.RecordCodec;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * What a round made of one request. Every later try of that request gets the same.
  *
- * @param version of an applied one
+ * @param version of the row that it left, or was refused for. Empty if the key had none
  */
-record Ruling(RequestId request, Kind kind, String version) {
+public record Ruling(RequestId request, Kind kind, String version) {
     enum Kind implements Coded {
         APPLIED(1),
         CONDITION_FAILED(2),
@@ -34,14 +36,23 @@ record Ruling(RequestId request, Kind kind, String version) {
         }
     }
 
-    /** Gives the version, or throws the refusal. */
-    String answer(RequestId asked) {
+    /** The root of that version. */
+    public Optional<Version> root() {
+        return DocumentVersion.parse(version).map(DocumentVersion::root);
+    }
+
+    Ruling requireFor(RequestId asked) {
         if (asked.content() != request.content()) {
             throw new RequestRefused(
                     RequestRefused.Kind.CONFLICT,
                     "reservation-reused",
                     "another request has had this reservation: take a new one");
         }
+        return this;
+    }
+
+    /** Gives the version, or throws the refusal. */
+    public String answer() {
         return switch (kind) {
             case APPLIED -> version;
             case CONDITION_FAILED ->

@@ -65,6 +65,10 @@ record BatchOp(
         RESERVE
     }
 
+    boolean isRound() {
+        return write != null && !write.isPlain();
+    }
+
     boolean isWrite() {
         return problem == null && kind != Kind.GET && kind != Kind.RESERVE;
     }

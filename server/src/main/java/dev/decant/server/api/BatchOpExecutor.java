@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.server.http.ApiCall;
@@ -16,10 +15,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /**
@@ -44,7 +45,11 @@ final class BatchOpExecutor {
 
     private static final Result READ_AGAIN = new Result(0, answer -> {});
 
-    private record Name(String table, Key key) {}
+    private record Name(String table, Key key) {
+        static Name of(BatchOp op) {
+            return new Name(op.table().name(), op.key());
+        }
+    }
 
     private final ProtocolLoop loop;
     private final Documents documents;
@@ -55,10 +60,13 @@ final class BatchOpExecutor {
     private final DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"results\":[");
     private final CompletableFuture<Reply> reply = new CompletableFuture<>();
     private final List<CompletableFuture<Result>> results = new ArrayList<>();
-    private final Map<Name, AtomicLong> latestMicros = new HashMap<>();
+    private final Map<Name, WriteOrder> orders = new HashMap<>();
 
-    /** The keys of the writes that have failed, and may yet take effect. */
-    private final Set<Name> unsettled = new HashSet<>();
+    /** The timestamp of each key's last reservation by this batch. */
+    private final Map<Name, Long> reserved = new HashMap<>();
+
+    /** The positions of each key's plain writes that have reservations. */
+    private final Map<Name, NavigableSet<Integer>> reservedWrites = new HashMap<>();
 
     private int written;
     private int gets = FIRST_GETS;
@@ -71,6 +79,14 @@ final class BatchOpExecutor {
         this.call = call;
         this.ops = ops;
         this.began = loop.nanos();
+        for (int position = 0; position < ops.size(); position++) {
+            BatchOp op = ops.get(position);
+            if (op.reservation() != null && !op.isRound()) {
+                reservedWrites
+                        .computeIfAbsent(Name.of(op), first -> new TreeSet<>())
+                        .add(position);
+            }
+        }
     }
 
     CompletableFuture<Reply> run() {
@@ -82,7 +98,7 @@ final class BatchOpExecutor {
         while (written < results.size() && answer.size() < PART_BYTES) {
             Result result = results.get(written).join();
             if (result.equals(READ_AGAIN)) {
-                results.set(written, start(ops.get(written), true));
+                results.set(written, start(written, true));
                 proceedAfter(results.get(written));
                 return;
             }
@@ -125,26 +141,33 @@ final class BatchOpExecutor {
         int bytesLeft = ROUND_BYTES;
         while (results.size() < ops.size() && names.size() < OPS && getsLeft > 0 && bytesLeft > 0) {
             BatchOp op = ops.get(results.size());
-            if (op.problem() == null && !names.add(new Name(op.table().name(), op.key()))) {
+            if (op.problem() == null && !names.add(Name.of(op))) {
                 break;
             }
             getsLeft -= op.kind() == BatchOp.Kind.GET ? 1 : 0;
             bytesLeft -= op.bytes();
-            results.add(start(op, false));
+            results.add(start(results.size(), false));
         }
         return CompletableFuture.allOf(results.subList(written, results.size()).toArray(CompletableFuture[]::new));
     }
 
-    private CompletableFuture<Result> start(BatchOp op, boolean itsTurn) {
+    private CompletableFuture<Result> start(int position, boolean itsTurn) {
+        BatchOp op = ops.get(position);
         if (op.problem() != null || loop.nanos() - began > LONGEST.toNanos()) {
             return completedFuture(failed(op.problem() != null ? op.problem() : TOO_LATE));
         }
         return call.confirmToken()
                 .thenCompose(valid -> switch (op.kind()) {
-                    case GET -> get(op).thenApply(row -> read(row, itsTurn));
-                    case PUT, PATCH, DELETE -> write(op);
-                    case RESTORE -> noting(op, op.restore().store(writes, op.table(), op.key()));
+                    case GET ->
+                        get(op).thenCompose(row -> requireBeforeNextWrite(position, row))
+                                .thenApply(row -> read(row, itsTurn));
+                    case PUT, PATCH, DELETE, RESTORE -> write(op);
                     case RESERVE -> reserve(op);
+                })
+                .whenComplete((result, failure) -> {
+                    if (failure != null && op.isWrite()) {
+                        orderOf(op).failed(op.isRound(), Problem.of(failure));
+                    }
                 })
                 // A get may have waited in vain behind the others of a round that turned out far too large.
                 .exceptionally(failure -> op.kind() == BatchOp.Kind.GET && !itsTurn && isOverfull()
@@ -155,49 +178,65 @@ final class BatchOpExecutor {
     /** All of a batch's gets together wait no longer than one would. */
     private CompletableFuture<Optional<Row>> get(BatchOp op) {
         if (op.atLeast() == null) {
-            return documents.get(op.table(), op.key());
+            return documents.row(op.table(), op.key());
         }
         Duration left = Duration.ofNanos(Math.max(0, InputValidation.USUAL_WAIT.toNanos() - (loop.nanos() - began)));
-        return documents.getAtLeast(op.table(), op.key(), op.atLeast(), left, call.caller()::isConnected);
+        return documents.rowAtLeast(op.table(), op.key(), op.atLeast(), left, call.caller()::isConnected);
+    }
+
+    /**
+     * A get cannot come before a write that what it found overrules. It is the get that is refused, as another try may have stored the write.
+     */
+    private CompletableFuture<Optional<Row>> requireBeforeNextWrite(int position, Optional<Row> found) {
+        Optional<BatchOp> next = found.flatMap(
+                        row -> Optional.ofNullable(reservedWrites.get(Name.of(ops.get(position)))))
+                .map(positions -> positions.higher(position))
+                .map(ops::get);
+        if (next.isEmpty()) {
+            return completedFuture(found);
+        }
+        BatchOp write = next.get();
+        return writes.versionOf(write.table(), write.key(), write.write(), write.reservation())
+                .handle((version, failure) -> {
+                    if (failure != null && Problem.of(failure).status() >= 500) {
+                        throw new CompletionException(failure);
+                    }
+                    if (failure == null && found.orElseThrow().version().compareTo(version) > 0) {
+                        throw WriteOrder.overtaken(
+                                "the key was written after the reservation of the batch's next write of it: get it by itself");
+                    }
+                    return found;
+                });
     }
 
     private CompletableFuture<Result> write(BatchOp op) {
-        if (!op.write().isPlain() && unsettled.contains(new Name(op.table().name(), op.key()))) {
-            throw new Unavailable("an earlier write of this key in the batch, which might land after this one");
-        }
-        return noting(
-                op,
-                writes.write(op.table(), op.key(), op.write(), op.reservation(), call.caller(), latestMicrosOf(op)));
-    }
-
-    private CompletableFuture<Result> noting(BatchOp op, CompletableFuture<String> write) {
-        return write.whenComplete((version, failure) -> {
-                    if (failure != null && Problem.of(failure).status() >= 500) {
-                        unsettled.add(new Name(op.table().name(), op.key()));
-                    }
-                })
+        WriteOrder order = orderOf(op);
+        order.requireSettled(op.isRound());
+        return (op.kind() == BatchOp.Kind.RESTORE
+                        ? op.restore().store(writes, op.table(), op.key())
+                        : writes.write(op.table(), op.key(), op.write(), op.reservation(), call.caller(), order))
                 .thenApply(BatchOpExecutor::stored);
     }
 
     /** Above the batch's earlier reservations for the key, so that their writes apply in order. */
     private CompletableFuture<Result> reserve(BatchOp op) {
-        AtomicLong latest = latestMicrosOf(op);
+        long latest = Math.max(orderOf(op).latestMicros(), reserved.getOrDefault(Name.of(op), 0L));
         return documents
-                .reserve(op.table(), op.key(), latest.get())
+                .reserve(op.table(), op.key(), latest)
                 .thenCompose(reservation -> {
-                    latest.set(reservation.version().micros());
+                    reserved.put(Name.of(op), reservation.version().micros());
                     return writes.sign(reservation);
                 })
                 .thenApply(text -> new Result(
                         200, json -> json.add("\"reservation\":\"").add(text).add("\"")));
     }
 
-    private AtomicLong latestMicrosOf(BatchOp op) {
-        return latestMicros.computeIfAbsent(new Name(op.table().name(), op.key()), name -> new AtomicLong());
+    private WriteOrder orderOf(BatchOp op) {
+        return orders.computeIfAbsent(Name.of(op), name -> new WriteOrder());
     }
 
     private Result read(Optional<Row> found, boolean itsTurn) {
-        if (found.isEmpty()) {
+        if (found.isEmpty() || found.get().isDeletion()) {
             return failed(DocumentRoutes.NOT_FOUND);
         }
         Row row = found.get();

@@ -20,7 +20,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -135,7 +134,7 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
 
     private CompletableFuture<Reply> write(ApiCall call, Key key, WriteRequest request) {
         String reservation = call.query(RESERVATION).orElse(null);
-        return writes.write(InputValidation.table(call), key, request, reservation, call.caller(), new AtomicLong())
+        return writes.write(InputValidation.table(call), key, request, reservation, call.caller(), new WriteOrder())
                 .thenApply(DocumentRoutes::written);
     }
 

@@ -9,10 +9,12 @@ import dev.decant.protocol.documents.Documents.Reservation;
 import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.rounds.RequestId;
 import dev.decant.protocol.rounds.Rounds;
+import dev.decant.protocol.rounds.Ruling;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.http.Caller;
 import dev.decant.server.http.Problem;
@@ -24,7 +26,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -82,13 +83,11 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
      */
     public CompletableFuture<Version> write(
             TableRef table, Key key, byte @Nullable [] document, @Nullable String reservation, Caller caller) {
-        return writePlainly(table, key, WriteRequest.plain(document), reservation, caller, new AtomicLong());
+        return writePlainly(table, key, WriteRequest.plain(document), reservation, caller, new WriteOrder());
     }
 
     /**
      * One of a batch's writes to a key. It goes above the earlier ones, even those that failed and may yet land.
-     *
-     * @param latestMicros the greatest timestamp that they were given, which this one raises
      */
     public CompletableFuture<String> write(
             TableRef table,
@@ -96,20 +95,28 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
             WriteRequest request,
             @Nullable String reservation,
             Caller caller,
-            AtomicLong latestMicros) {
+            WriteOrder order) {
         if (request.isPlain()) {
-            return writePlainly(table, key, request, reservation, caller, latestMicros)
-                    .thenApply(Version::toString);
+            return writePlainly(table, key, request, reservation, caller, order).thenApply(Version::toString);
         }
-        return reservation == null
+        CompletableFuture<Ruling> ruled = reservation == null
                 ? writeByRound(table, key, request, Optional.empty(), caller)
                 : open(reservation, table, key, request)
                         .thenCompose(it -> counts.requireBegun(it.id.epoch())
                                 .thenCompose(begun -> writeByRound(
                                         it.reservation.table(), key, request, Optional.of(it.id), caller)));
+        return ruled.thenApply(ruling -> {
+            ruling.root().ifPresent(order::reached);
+            return ruling.answer();
+        });
     }
 
-    private CompletableFuture<String> writeByRound(
+    /** That which a plain write gets with this reservation. */
+    CompletableFuture<Version> versionOf(TableRef table, Key key, WriteRequest request, String reservation) {
+        return Async.call(() -> open(reservation, table, key, request)).thenApply(it -> it.reservation.version());
+    }
+
+    private CompletableFuture<Ruling> writeByRound(
             TableRef table, Key key, WriteRequest request, Optional<RequestId> id, Caller caller) {
         return request.ttl()
                 .map(counts::after)
@@ -117,7 +124,7 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
                 .thenCombine(
                         caller.hearOut(),
                         (deadline, heard) -> new Change(request.kind(), request.condition(), request.text(), deadline))
-                .thenCompose(change -> rounds.write(table, key, change, id, caller::isConnected));
+                .thenCompose(change -> rounds.rule(table, key, change, id, caller::isConnected));
     }
 
     private CompletableFuture<Version> writePlainly(
@@ -126,10 +133,10 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
             WriteRequest request,
             @Nullable String reservation,
             Caller caller,
-            AtomicLong latestMicros) {
+            WriteOrder order) {
         return reservation == null
-                ? Documents.withFreshVersion(() -> writeOnce(table, key, request, null, caller, latestMicros))
-                : writeOnce(table, key, request, reservation, caller, latestMicros);
+                ? Documents.withFreshVersion(() -> writeOnce(table, key, request, null, caller, order))
+                : writeOnce(table, key, request, reservation, caller, order);
     }
 
     private CompletableFuture<Version> writeOnce(
@@ -138,12 +145,13 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
             WriteRequest request,
             @Nullable String reservation,
             Caller caller,
-            AtomicLong latestMicros) {
+            WriteOrder order) {
         return (reservation == null
-                        ? documents.reserve(table, key, latestMicros.get())
+                        ? documents.reserve(table, key, order.latestMicros())
                         : open(reservation, table, key, request).thenApply(Opened::reservation))
                 .thenCompose(it -> {
-                    latestMicros.accumulateAndGet(it.version().micros(), Math::max);
+                    order.requireNotOvertaken(it.version());
+                    order.reached(it.version());
                     return caller.hearOut().thenApply(heard -> it);
                 })
                 .thenCompose(it -> store(it, request, caller));
