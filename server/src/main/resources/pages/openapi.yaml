@@ -164,6 +164,7 @@ paths:
       description: At most 1,000 ops and 16 MiB. Not atomic. An invalid op fails alone, and ops on one key apply in order. A put, patch, delete or reserve takes a writer. Reservations for one key rise in the order of their ops. A restore takes an operator, and stores a document with the version that it had, unless its key has a greater one, or that one with another text. While the site has a backlog of writes that the other sites have yet to get, batches of 100 writes or more are slowed, or refused with 429. So are the smaller batches of a token that sends one server over 1,000 writes or 4 MB a second.
       x-role: reader
       parameters:
+        - {name: oversize, in: query, description: "The body may have 32 MiB, to restore a row that several sites have patched. It takes an operator.", schema: {type: boolean, default: false}}
         - {name: reserved, in: query, description: "Every put, patch and delete has a `reservation`.", schema: {type: boolean, default: false}}
       requestBody:
         required: true
@@ -180,7 +181,7 @@ paths:
                     type: object
                     required: [op, table, key]
                     properties:
-                      op: {enum: [get, put, patch, delete, reserve, restore]}
+                      op: {enum: [get, put, patch, delete, reserve, restore, put-oversize], description: "`put-oversize` is a put of up to 16 MiB, for an exported document that the patches of several sites have taken past 1 MiB. It takes an operator."}
                       table: {type: string}
                       tableId: {$ref: "#/components/schemas/TableId"}
                       key: {type: string}

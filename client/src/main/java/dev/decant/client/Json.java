@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The client's JSON: tolerant of fields that a newer server adds, and exact with documents. */
 final class Json {
     /** Whatever fits in a document must be readable, however long its numbers or deep its nesting. */
-    private static final int DOCUMENT_BYTES = 1 << 20;
+    static final int DOCUMENT_BYTES = 1 << 20;
 
     /** Of a backslash, after which no escape begins, or of a character by its code. */
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:\\\\|u(\\p{XDigit}{4})?)");

@@ -1,5 +1,6 @@
 package dev.decant.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -46,6 +47,13 @@ public record Op(
 
     public static Op put(String table, @Nullable String key, String json) {
         return new Op("put", table, null, key, null, json, null);
+    }
+
+    /** Like {@link #put}, also of a document that the patches of several sites have taken past 1 MiB. That takes an operator. */
+    public static Op putExported(String table, @Nullable String key, String json) {
+        boolean isOversize =
+                json.length() > Json.DOCUMENT_BYTES / 3 && json.getBytes(UTF_8).length > Json.DOCUMENT_BYTES;
+        return new Op(isOversize ? "put-oversize" : "put", table, null, key, null, json, null);
     }
 
     /** Merges a JSON object into the document (RFC 7396). */
@@ -131,12 +139,17 @@ public record Op(
         return new Op(op, table, tableId, key, version, json, text, ifMatch, ifNoneMatch, ttl, atLeast, cell);
     }
 
+    /** Whether it restores a row that no one site could have made, and that may not fit a usual batch. */
+    boolean needsOversizeBatch() {
+        return cell != null && cell.length() > 6 * Json.DOCUMENT_BYTES;
+    }
+
     boolean isGet() {
         return op.equals("get");
     }
 
     boolean isWrite() {
-        return op.equals("put") || op.equals("delete") || op.equals("patch");
+        return op.equals("put") || op.equals("put-oversize") || op.equals("delete") || op.equals("patch");
     }
 
     boolean isPlainWrite() {

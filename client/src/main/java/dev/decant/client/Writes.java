@@ -240,6 +240,7 @@ record Writes(Transport transport) {
     private static Request request(List<Op> ops, Effect effect) {
         return Request.post("batch")
                 .query("reserved", (effect == Effect.RESERVED || effect == Effect.NONE) ? true : null)
+                .query("oversize", ops.stream().anyMatch(Op::needsOversizeBatch) ? true : null)
                 .body(new Ops(ops))
                 .with(effect);
     }

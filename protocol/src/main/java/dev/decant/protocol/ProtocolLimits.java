@@ -103,6 +103,11 @@ public interface ProtocolLimits {
         return 1024;
     }
 
+    /** Of the rows of all rounds under way in a process. A round has about four copies of its row. */
+    default long bytesInRounds() {
+        return 8 << 20;
+    }
+
     default long pageBytes() {
         return 1 << 20;
     }

@@ -2,6 +2,7 @@ package dev.decant.server;
 
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.PeriodicTask;
@@ -10,7 +11,6 @@ import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
 import dev.decant.server.api.BatchRoutes;
-import dev.decant.server.api.BodyParser;
 import dev.decant.server.api.DocumentRoutes;
 import dev.decant.server.api.DocumentWrites;
 import dev.decant.server.api.FeedRoutes;
@@ -22,6 +22,7 @@ import dev.decant.server.api.OpsRoutes;
 import dev.decant.server.api.PageRoutes;
 import dev.decant.server.api.PlacementRoutes;
 import dev.decant.server.api.PlanRoutes;
+import dev.decant.server.api.Renderer;
 import dev.decant.server.api.RepairRoutes;
 import dev.decant.server.api.ReplicaHints;
 import dev.decant.server.api.ScanRoutes;
@@ -49,7 +50,7 @@ final class ApiServer implements ProcessRole {
     ApiServer(SharedComponents components) {
         this.components = components;
         components.store().quorums().runsOn(components.config().advertisedHost());
-        this.role = new ServerRole(components.ports(), components.settings(), components.store());
+        this.role = new ServerRole(components.ports(), components.settings(), components.store(), aside("patcher"));
         Ports ports = components.ports();
         RateDivision rates = new RateDivision(ports.loop(), ports.metadata());
         this.shares = new TokenShares(ports.loop(), new TopRoutes(role.usage()));
@@ -63,12 +64,17 @@ final class ApiServer implements ProcessRole {
                 .register(components.meters());
     }
 
+    /** Its queue is bounded by the room for bodies, for rounds or for answers. */
+    private Aside aside(String name) {
+        return new Aside(
+                components.ports().loop(), Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true)));
+    }
+
     @Override
     public List<RouteGroup> routes() {
         ProtocolLoop loop = components.ports().loop();
-        // Its queue is bounded by the room for bodies.
-        BodyParser parser =
-                new BodyParser(loop, Executors.newSingleThreadExecutor(new DefaultThreadFactory("parser", true)));
+        Aside parser = aside("parser");
+        Renderer renderer = new Renderer(aside("renderer"));
         DocumentWrites writes = new DocumentWrites(
                 role.documents(),
                 role.rounds(),
@@ -79,14 +85,15 @@ final class ApiServer implements ProcessRole {
                         role.documents(),
                         writes,
                         parser,
+                        renderer,
                         new ReplicaHints(
                                 role.documents().views(),
                                 components.store().directory(),
                                 components.settings().site())),
-                new OpsRoutes(loop, writes, parser, new ImportThrottle(loop, role.repairs()::hasBacklog)),
-                new ScanRoutes(role.documents(), role.counts()),
+                new OpsRoutes(loop, writes, parser, renderer, new ImportThrottle(loop, role.repairs()::hasBacklog)),
+                new ScanRoutes(role.documents(), role.counts(), renderer),
                 new TableRoutes(role.tables(), components.ports()),
-                new FeedRoutes(role.feeds(), writes.secrets()),
+                new FeedRoutes(role.feeds(), writes.secrets(), renderer),
                 new MoveRoutes(role.moves(), components.reports()),
                 new PlanRoutes(role.plans()),
                 new BatchRoutes(role.batches(), role.plans(), components.reports()),

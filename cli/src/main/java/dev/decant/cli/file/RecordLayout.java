@@ -91,7 +91,10 @@ sealed interface RecordLayout {
             if (!others.isEmpty()) {
                 throw raw.bad("has " + namesOf(others) + " beside \"key\" and \"doc\", which would be lost" + ADVICE);
             }
-            return new Document(keyIn(raw, key), null, withinLimit(raw, JsonText.withoutSpacing(doc.json())));
+            String text = JsonText.withoutSpacing(doc.json());
+            // What a server has exported may be over the limit, if several sites have patched it.
+            boolean isExported = version != null && version.kind() == JsonToken.VALUE_STRING;
+            return new Document(keyIn(raw, key), null, isExported ? text : withinLimit(raw, text));
         }
 
         private static boolean isUsersOwn(Field field) {

@@ -112,9 +112,14 @@ final class Import {
         private CompletableFuture<Void> underWay = completedFuture(null);
 
         void add(Line line) {
-            waiting.put(line.document().key(), line);
-            characters += line.document().json().length()
+            int length = line.document().json().length()
                     + Objects.requireNonNullElse(line.document().cell(), "").length();
+            // It may need all of a batch's room.
+            if (length > BATCH_CHARACTERS) {
+                flush();
+            }
+            waiting.put(line.document().key(), line);
+            characters += length;
             if (waiting.size() == BATCH_DOCUMENTS || characters >= BATCH_CHARACTERS) {
                 flush();
                 terminal.progress("importing", tally.total().toString());

@@ -73,7 +73,11 @@ final class ImportVerb implements Callable<Integer> {
                     keys.add(line);
                 }
             } else {
-                new Import(change, it -> Op.put(table, it.key(), it.json()).onlyIn(id), tally).run(source, keys::add);
+                new Import(
+                                change,
+                                it -> Op.putExported(table, it.key(), it.json()).onlyIn(id),
+                                tally)
+                        .run(source, keys::add);
             }
             long rejected = rejects == null ? 0 : rejects.finish();
             report(keys, tally.total(), rejected);

@@ -15,7 +15,12 @@ import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.rounds.Change;
+import dev.decant.protocol.rounds.Condition;
+import dev.decant.protocol.rounds.Rounds;
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
@@ -42,6 +47,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -215,6 +221,42 @@ class DocumentWritesTest {
             assertThatThrownBy(() -> world.await(held)).hasMessageContaining("hung up");
             assertThat(versionOf(key)).isEqualTo(later);
         }
+    }
+
+    @Test
+    void largeRowsArePatchedBesideTheLoopAndOnlyAFewAtOnce() {
+        List<Runnable> aside = new ArrayList<>();
+        Ports ports = portsOf(fast);
+        Limits limits = new Limits() {
+            @Override
+            public long bytesInRounds() {
+                return 250_000;
+            }
+        };
+        Rounds rounds = new Rounds(
+                ports,
+                limits,
+                world.connect(fast.machine(), (event, subject, detail) -> {})
+                        .client()
+                        .ballots(),
+                one.documents().views(),
+                new Aside(ports.loop(), aside::add));
+        List<Key> keys = Stream.of("a", "b", "c", "d", "e", "f").map(Key::of).toList();
+        byte[] large = ("{\"x\":\"" + "x".repeat(100_000) + "\"}").getBytes(UTF_8);
+        world.await(Async.map(keys, key -> one.documents().put(TABLE, key, large)));
+        Change patch =
+                new Change(Change.Kind.PATCH, Condition.ALWAYS, "{\"y\":1}".getBytes(UTF_8), Amendments.Deadline.NONE);
+
+        CompletableFuture<List<String>> all =
+                Async.map(keys, key -> rounds.write(TABLE, key, patch, Optional.empty(), () -> true));
+        for (int turn = 0; turn < 3; turn++) {
+            world.runFor(Duration.ofMillis(500));
+            assertThat(aside).hasSize(2);
+            aside.forEach(Runnable::run);
+            aside.clear();
+        }
+
+        assertThat(world.await(all)).hasSameSizeAs(keys);
     }
 
     @Test

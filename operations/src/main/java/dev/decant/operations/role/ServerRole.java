@@ -29,6 +29,7 @@ import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.rounds.SiteCounts;
@@ -64,6 +65,11 @@ public final class ServerRole {
 
     /** @param ports those of {@link StorePorts} */
     public ServerRole(Ports ports, Settings settings, StoreClient client) {
+        this(ports, settings, client, Aside.none(ports.loop()));
+    }
+
+    /** @param aside applies large patches */
+    public ServerRole(Ports ports, Settings settings, StoreClient client, Aside aside) {
         Limits limits = settings.limits();
         sites = settings.siteRegistry();
         siteCommands = new SiteCommands(client, sites);
@@ -85,7 +91,7 @@ public final class ServerRole {
         documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
         LogEnds logEnds = new LogEnds(ports.metadata(), client, settings.placements());
         feeds = new Feeds(ports, limits, client, catalogAccess.catalog(), documents, logEnds);
-        rounds = new Rounds(ports, limits, client.ballots(), documents.views());
+        rounds = new Rounds(ports, limits, client.ballots(), documents.views(), aside);
         counts = new SiteCounts(ports, limits, client.ballots());
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);

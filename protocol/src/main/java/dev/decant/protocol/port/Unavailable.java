@@ -3,7 +3,7 @@ package dev.decant.protocol.port;
 import org.jspecify.annotations.Nullable;
 
 /** A call did not succeed in time. If it was a write, nobody knows whether it will take effect. */
-public final class Unavailable extends RuntimeException {
+public sealed class Unavailable extends RuntimeException permits Overloaded {
     private static final long serialVersionUID = 1;
 
     /** The message is shown to operators, so it names what did not answer. */

@@ -6,6 +6,7 @@ import dev.decant.protocol.row.Amendments.Deadline;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.JsonMembers;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.PatchedFields;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import java.util.Optional;
@@ -86,17 +87,30 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         if (micros > Version.GREATEST_MICROS) {
             return new Effect(Ruling.Kind.NO_GREATER_VERSION, Optional.of(row));
         }
-        JsonMembers document = new JsonMembers(row.text());
-        SortedMap<String, byte[]> changes = document.changedBy(new JsonMembers(text));
+        byte[] document = row.text();
+        PatchedFields.Builder changes = new PatchedFields.Builder();
+        new JsonMembers(document)
+                .changedBy(new JsonMembers(text))
+                .forEach((name, value) -> changes.add(name, new Amendments.Field(micros, now.site, value)));
         SortedMap<Integer, Long> seen = new TreeMap<>(old.seen());
         seen.put(now.site, micros);
-        SortedMap<String, Amendments.Field> fields = new TreeMap<>(old.fields());
-        changes.forEach((name, value) -> fields.put(name, new Amendments.Field(micros, now.site, value)));
+        PatchedFields fields = old.fields().merge(changes.build());
         Row patched = Row.amended(
                 row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields));
-        boolean isTooLarge = patched.cell().length > CELL_BYTES
-                || (patched.cell().length > DOCUMENT_BYTES && patched.document().remaining() > DOCUMENT_BYTES);
+        // Several sites' patches can together pass the limits. Such a row may then change, but not grow.
+        boolean isTooLarge = patched.cell().length > Math.max(CELL_BYTES, row.cell().length)
+                || (patched.cell().length > DOCUMENT_BYTES
+                        && (patched.document().remaining() > Math.max(DOCUMENT_BYTES, document.length)
+                                || bytesOf(now.site, fields) > DOCUMENT_BYTES));
         return isTooLarge ? new Effect(Ruling.Kind.TOO_LARGE, Optional.of(row)) : applied(patched);
+    }
+
+    /** What that site can add to a merged document. */
+    private static long bytesOf(int site, PatchedFields fields) {
+        return fields.entrySet().stream()
+                .filter(it -> it.getValue().site() == site && it.getValue().value().length > 0)
+                .mapToLong(it -> (long) it.getKey().length() + it.getValue().value().length)
+                .sum();
     }
 
     /** The marker's turn is the very next, so that any renewal beats it, also one that another site has yet to tell of. */

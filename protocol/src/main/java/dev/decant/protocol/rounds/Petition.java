@@ -1,6 +1,7 @@
 package dev.decant.protocol.rounds;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Unavailable;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,7 @@ final class Petition {
     /** A refusal says that nothing has changed, which nobody knows once the request has been proposed. */
     void fail(Throwable failure) {
         answer.completeExceptionally(
-                isProposed && failure instanceof RequestRefused
+                isProposed && (failure instanceof RequestRefused || failure instanceof Overloaded)
                         ? new Unavailable("during the write: " + failure.getMessage())
                         : failure);
     }

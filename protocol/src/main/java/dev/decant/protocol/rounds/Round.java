@@ -5,6 +5,7 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
@@ -38,7 +39,7 @@ import java.util.stream.Stream;
 final class Round {
     private static final int RANDOM_BITS = 10;
 
-    /** Another round has come between, or the table's view has changed. The requests need a new round. */
+    /** Another round has come between, the table's view has changed, or the row has no room. The requests need a new round. */
     static final class Overtaken extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -48,7 +49,7 @@ final class Round {
     }
 
     /** What all rounds of a process share. */
-    record Setting(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views) {}
+    record Setting(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views, Aside aside) {}
 
     private final Setting setting;
     private final BallotStore ballots;
@@ -57,6 +58,7 @@ final class Round {
     private final TableViews.Held held;
     private final LiveSet live;
     private final int site;
+    private final RoundRoom.Share share;
     private final List<Petition> petitions;
     private final Map<String, Ruling> rulings = new LinkedHashMap<>();
     private final Map<String, Ruling> filed = new HashMap<>();
@@ -67,13 +69,20 @@ final class Round {
     private List<Long> clocks = List.of();
     private long closed;
 
+    /** As the requests that have been judged leave it. */
+    private Optional<Row> row = Optional.empty();
+
+    private int judged;
+    private long patchedBytes;
+
     Round(
             Setting setting,
             Subject subject,
             BallotStore.Turn turn,
             TableViews.Held held,
             int site,
-            List<Petition> petitions) {
+            List<Petition> petitions,
+            RoundRoom.Share share) {
         this.setting = setting;
         this.ballots = setting.ballots;
         this.subject = subject;
@@ -82,6 +91,7 @@ final class Round {
         this.held = held;
         this.live = new LiveSet(setting.ports, held.view());
         this.site = site;
+        this.share = share;
         this.petitions = petitions;
         // The next epoch to be sealed may have little time left. And a value must outlast the epochs of its rulings.
         long epoch = petitions.stream()
@@ -106,7 +116,8 @@ final class Round {
         return ballots.prepare(record, ballot)
                 .thenAccept(this::inherit)
                 .thenCompose(promised -> live.read(subject.key()).thenCombine(lookUpFiled(), (row, looked) -> row))
-                .thenCompose(read -> requireView().thenCompose(stands -> carryOut(decide(read))))
+                .thenCompose(read -> requireView().thenCompose(stands -> decide(read)))
+                .thenCompose(this::carryOut)
                 .whenComplete((done, failure) ->
                         ballots.finish(turn, failure == null ? done : Optional.empty(), hasTooManyRulings()))
                 .thenRun(() -> answers.forEach(Runnable::run));
@@ -156,7 +167,7 @@ final class Round {
                 });
     }
 
-    private Proposal decide(Optional<Row> read) {
+    private CompletableFuture<Proposal> decide(Optional<Row> read) {
         ProtocolLoop loop = setting.ports.loop();
         long switched =
                 Safeguard.CREATE_ABOVE_FLOOR.holds() ? held.view().markers().switched() : 0;
@@ -166,30 +177,29 @@ final class Round {
                 Math.max(held.view().versionFloor(), switched),
                 site,
                 loop.random());
-        Optional<Row> row = Stream.concat(
-                        read.stream(), inherited.row().filter(it -> Safeguard.INHERIT_ROW.holds()).stream())
+        row = Stream.concat(read.stream(), inherited.row().filter(it -> Safeguard.INHERIT_ROW.holds()).stream())
                 .reduce(Row::merge);
         rulings.values().removeIf(it -> it.request().epoch() <= closed);
-        long bytes = 0;
-        for (int next = 0; next < petitions.size() && bytes < setting.limits.bytesPerRound(); next++) {
-            Petition petition = petitions.get(next);
-            bytes += petition.change.kind() == Change.Kind.PATCH
-                    ? row.map(Row::bytes).orElse(0) + petition.change.text().length
-                    : 0;
-            row = judge(petition, row, now);
+        if (!share.hold(row.map(Row::bytes).orElse(0))) {
+            throw new Overtaken();
         }
-        return new Proposal(
-                Optional.of(subject),
-                row.equals(read) ? Optional.empty() : row,
-                List.copyOf(rulings.values()),
-                inherited.filedUpTo(),
-                closed);
+        return Async.repeatWhile(
+                        () -> judged < petitions.size() && patchedBytes < setting.limits.bytesPerRound(),
+                        () -> judge(petitions.get(judged++), now))
+                .thenApply(all -> new Proposal(
+                        Optional.of(subject),
+                        row.equals(read) ? Optional.empty() : row,
+                        List.copyOf(rulings.values()),
+                        inherited.filedUpTo(),
+                        closed));
     }
 
-    private Optional<Row> judge(Petition petition, Optional<Row> row, Change.Moment now) {
-        if (petition.change.kind() == Change.Kind.EXPIRY) {
+    private CompletableFuture<Void> judge(Petition petition, Change.Moment now) {
+        Change change = petition.change;
+        if (change.kind() == Change.Kind.EXPIRY) {
             answers.add(() -> petition.answer.complete(Optional.empty()));
-            return petition.change.applyTo(subject.key(), row, now).row();
+            row = change.applyTo(subject.key(), row, now).row();
+            return Async.done();
         }
         RequestId id = petition.id.orElseGet(() -> new RequestId(
                 BallotStore.epochOf(ballot),
@@ -201,35 +211,41 @@ final class Round {
                 throw new Overtaken();
             }
             petition.fail(RequestRefused.reservationExpired());
-            return row;
+            return Async.done();
         }
         petition.id = Optional.of(id);
         Ruling known = Safeguard.RULINGS_STAND.holds() ? rulings.getOrDefault(id.name(), filed.get(id.name())) : null;
         if (known != null) {
             answers.add(() -> petition.tell(known));
-            return row;
+            return Async.done();
         }
         if (petition.isReservedUpTo(held.view().markers().refused())) {
             answers.add(() -> petition.fail(RequestRefused.reservationExpired()));
-            return row;
+            return Async.done();
         }
         // After the read: the client may since have written again, and this write must not be applied on top of that.
         if (!petition.isWanted.getAsBoolean()) {
             petition.fail(Unavailable.hungUp());
-            return row;
+            return Async.done();
         }
-        Change.Effect effect = petition.change.applyTo(subject.key(), row, now);
-        Ruling ruling = new Ruling(
-                id,
-                effect.kind(),
-                effect.row()
-                        .filter(Row::isWritten)
-                        .map(it -> it.shownVersion().toString())
-                        .orElse(""));
-        rulings.put(id.name(), ruling);
-        petition.isProposed = true;
-        answers.add(() -> petition.tell(ruling));
-        return effect.row();
+        Optional<Row> before = row;
+        boolean isPatch = change.kind() == Change.Kind.PATCH;
+        patchedBytes += isPatch ? before.map(Row::bytes).orElse(0) + change.text().length : 0;
+        // Any other change draws on the loop's randomness.
+        return setting.aside
+                .run(isPatch ? patchedBytes : 0, () -> change.applyTo(subject.key(), before, now))
+                .thenAccept(effect -> {
+                    row = effect.row();
+                    Ruling ruling = new Ruling(
+                            id,
+                            effect.kind(),
+                            row.filter(Row::isWritten)
+                                    .map(it -> it.shownVersion().toString())
+                                    .orElse(""));
+                    rulings.put(id.name(), ruling);
+                    petition.isProposed = true;
+                    answers.add(() -> petition.tell(ruling));
+                });
     }
 
     private boolean hasTooManyRulings() {
@@ -259,9 +275,9 @@ final class Round {
     }
 
     /** An expiry's marker has the timestamps of its document. A claim tells it from those that a collection was to drop. */
-    private Row keptYoung(Row row) {
+    private Row keptYoung(Row written) {
         long floor = held.view().markers().refused();
-        return row.isMarkerUpTo(floor) ? row.merge(Row.claiming(row.key(), floor + 1)) : row;
+        return written.isMarkerUpTo(floor) ? written.merge(Row.claiming(written.key(), floor + 1)) : written;
     }
 
     private CompletableFuture<Void> accept(Proposal proposal) {

@@ -8,10 +8,11 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.BallotStore;
+import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -31,12 +32,19 @@ public final class Rounds {
     private static final int MOST_DOUBLINGS = 8;
 
     private final Round.Setting setting;
+    private final RoundRoom room;
     private final ProtocolLoop loop;
     private final BallotStore ballots;
     private final Map<Subject, Line> lines = new HashMap<>();
 
     public Rounds(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views) {
-        this.setting = new Round.Setting(ports, limits, ballots, views);
+        this(ports, limits, ballots, views, Aside.none(ports.loop()));
+    }
+
+    /** @param aside applies large patches */
+    public Rounds(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views, Aside aside) {
+        this.setting = new Round.Setting(ports, limits, ballots, views, aside);
+        this.room = new RoundRoom(ports.loop(), limits.bytesInRounds());
         this.loop = ports.loop();
         this.ballots = ballots;
     }
@@ -117,6 +125,7 @@ public final class Rounds {
     private final class Line {
         final Subject subject;
         final List<Petition> waiting = new ArrayList<>();
+        final RoundRoom.Share share = room.new Share();
         BallotStore.Turn last;
 
         /** That of the latest request, until a round has used it. */
@@ -137,19 +146,30 @@ public final class Rounds {
                 isRunning = true;
                 Async.repeatWhile(
                         this::hasWork,
-                        () -> ballots.awaitTurn(last.record(), conflicts).thenCompose(this::use));
+                        () -> share.enter()
+                                .thenCompose(entered -> hasPatientRequests()
+                                        ? ballots.awaitTurn(last.record(), conflicts)
+                                                .thenCompose(this::use)
+                                        : Async.done())
+                                .whenComplete((done, failure) -> share.leave()));
             }
         }
 
         boolean hasWork() {
-            long tooEarly = loop.nanos() - setting.limits().roundPatience().toNanos();
-            for (int i = 0; i < waiting.size() && waiting.get(i).arrivedNanos - tooEarly < 0; i++) {
-                waiting.get(i).fail(new Unavailable("a turn at this key, for which too many writes wait"));
-            }
-            waiting.removeIf(it -> it.answer.isDone());
-            if (waiting.isEmpty()) {
+            if (!hasPatientRequests()) {
                 lines.remove(subject);
             }
+            return !waiting.isEmpty();
+        }
+
+        boolean hasPatientRequests() {
+            long tooEarly = loop.nanos() - setting.limits().roundPatience().toNanos();
+            for (int i = 0; i < waiting.size() && waiting.get(i).arrivedNanos - tooEarly < 0; i++) {
+                waiting.get(i)
+                        .fail(new Overloaded("conditional writes and patches of this key, or of large documents"));
+            }
+            waiting.removeIf(it -> it.answer.isDone());
+
             return !waiting.isEmpty();
         }
 
@@ -167,7 +187,9 @@ public final class Rounds {
             unused = Optional.empty();
             return ballots.cluster()
                     .thenCombine(
-                            view, (cluster, held) -> new Round(setting, subject, last, held, cluster.ownSite(), chosen))
+                            view,
+                            (cluster, held) ->
+                                    new Round(setting, subject, last, held, cluster.ownSite(), chosen, share))
                     .whenComplete((round, failure) -> {
                         if (failure != null) {
                             ballots.finish(given, Optional.empty(), false);

@@ -5,16 +5,14 @@ import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Amendments.Deadline;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.PatchedFields;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * What a backup keeps of a row beside its version and its document. A patched row that was restored flat would merge wrongly with
@@ -25,9 +23,13 @@ import java.util.TreeMap;
  * @param secondsLeft until the deadline, when it was saved. Another cluster goes by that
  */
 public record SavedCell(
-        byte[] base, SortedMap<String, Amendments.Field> fields, Deadline deadline, long cluster, long secondsLeft) {
+        byte[] base, Map<String, Amendments.Field> fields, Deadline deadline, long cluster, long secondsLeft) {
     /** Of a row whose version and document say it all. */
-    public static final SavedCell NONE = new SavedCell(new byte[0], Collections.emptySortedMap(), Deadline.NONE, 0, 0);
+    public static final SavedCell NONE = new SavedCell(new byte[0], PatchedFields.NONE, Deadline.NONE, 0, 0);
+
+    public SavedCell {
+        fields = PatchedFields.of(fields);
+    }
 
     /** @param now needed only for a row with a deadline */
     public static Optional<SavedCell> of(Row row, Optional<SiteCounts.Now> now) {
@@ -61,7 +63,9 @@ public record SavedCell(
         byte[] plain =
                 Row.document(key, written, fields.isEmpty() ? document : base).cell();
         Row row = Row.amended(
-                key, version.root(), new Amendments(version.turn(), plain, deadline, version.seen(), fields));
+                key,
+                version.root(),
+                new Amendments(version.turn(), plain, deadline, version.seen(), PatchedFields.of(fields)));
         boolean isSeen = fields.values().stream()
                 .allMatch(it -> it.micros() > 0 && it.micros() <= version.seen().getOrDefault(it.site(), 0L));
         if (!isSeen || version.turn().tag() % 2 != 0 || !Arrays.equals(row.text(), document)) {
@@ -96,10 +100,10 @@ public record SavedCell(
         try {
             return RecordCodec.read(Base64.getUrlDecoder().decode(text), in -> {
                 byte[] base = in.bytes();
-                SortedMap<String, Amendments.Field> fields = new TreeMap<>();
-                in.list(it -> Map.entry(it.text(), new Amendments.Field(it.number(), it.integer(), it.bytes())))
-                        .forEach(it -> fields.put(it.getKey(), it.getValue()));
-                return new SavedCell(base, fields, new Deadline(in.integer(), in.number()), in.number(), in.number());
+                PatchedFields.Builder fields = new PatchedFields.Builder();
+                in.list(it -> fields.add(it.text(), new Amendments.Field(it.number(), it.integer(), it.bytes())));
+                return new SavedCell(
+                        base, fields.build(), new Deadline(in.integer(), in.number()), in.number(), in.number());
             });
         } catch (Unavailable unreadable) {
             throw new IllegalArgumentException("give a cell just as an exact scan showed it", unreadable);

@@ -1,14 +1,10 @@
 package dev.decant.protocol.row;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 
 /**
  * What has become of a row since its <em>root</em>, the last plain write. Conditional writes, patches and
@@ -22,7 +18,7 @@ import java.util.function.BinaryOperator;
  * @param fields each top-level name that has been patched
  */
 public record Amendments(
-        Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, SortedMap<String, Field> fields) {
+        Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, PatchedFields fields) {
     public static final Version NO_TURN = new Version(0, 0);
 
     private static final int DEADLINE_AT = 2 * Long.BYTES;
@@ -44,6 +40,10 @@ public record Amendments(
         private static final Comparator<Field> ORDER = Comparator.comparingLong(Field::micros)
                 .thenComparingInt(Field::site)
                 .thenComparing(Field::value, Arrays::compareUnsigned);
+
+        Field orLater(Field other) {
+            return ORDER.compare(this, other) >= 0 ? this : other;
+        }
     }
 
     static Amendments none(byte[] plainCell) {
@@ -51,14 +51,12 @@ public record Amendments(
     }
 
     public static Amendments unpatched(Version turn, byte[] plainCell, Deadline deadline) {
-        return new Amendments(turn, plainCell, deadline, new TreeMap<>(), new TreeMap<>());
+        return new Amendments(turn, plainCell, deadline, new TreeMap<>(), PatchedFields.NONE);
     }
 
     /** The base's text with the patches. */
     byte[] render(byte[] baseText) {
-        SortedMap<String, byte[]> changes = new TreeMap<>();
-        fields.forEach((name, field) -> changes.put(name, field.value));
-        return changes.isEmpty() ? baseText : new JsonMembers(baseText).with(changes);
+        return fields.isEmpty() ? baseText : new JsonMembers(baseText).with(fields, Field::value);
     }
 
     /** Reads only that part of the bytes, which may be damaged. */
@@ -97,24 +95,16 @@ public record Amendments(
         }
         SortedMap<Integer, Long> allSeen = new TreeMap<>(seen);
         other.seen.forEach((site, micros) -> allSeen.merge(site, micros, Math::max));
-        SortedMap<String, Field> allFields = new TreeMap<>(fields);
-        other.fields.forEach((name, field) -> allFields.merge(name, field, BinaryOperator.maxBy(Field.ORDER)));
         Amendments greater = order >= 0 ? this : other;
-        return new Amendments(turn, greater.base, greater.deadline, allSeen, allFields);
+        return new Amendments(turn, greater.base, greater.deadline, allSeen, fields.merge(other.fields));
     }
 
     byte[] toBytes() {
-        int size = 40 + base.length + 12 * seen.size();
-        for (Map.Entry<String, Field> field : fields.entrySet()) {
-            size += 20 + field.getKey().getBytes(UTF_8).length + field.getValue().value.length;
-        }
+        int size = 36 + base.length + 12 * seen.size() + fields.bytes().remaining();
         ByteBuffer out = ByteBuffer.allocate(size).putLong(turn.micros()).putLong(turn.tag());
         out.putInt(deadline.site).putLong(deadline.count).putInt(seen.size());
         seen.forEach((site, micros) -> out.putInt(site).putLong(micros));
-        put(out, base).putInt(fields.size());
-        fields.forEach((name, field) ->
-                put(put(out, name.getBytes(UTF_8)).putLong(field.micros).putInt(field.site), field.value));
-        return out.array();
+        return out.putInt(base.length).put(base).put(fields.bytes()).array();
     }
 
     static Amendments of(ByteBuffer in) {
@@ -122,18 +112,10 @@ public record Amendments(
         Deadline deadline = new Deadline(in.getInt(), in.getLong());
         SortedMap<Integer, Long> seen = seen(in);
         byte[] base = bytes(in);
-        SortedMap<String, Field> fields = new TreeMap<>();
-        for (int left = in.getInt(); left > 0; left--) {
-            fields.put(new String(bytes(in), UTF_8), new Field(in.getLong(), in.getInt(), bytes(in)));
-        }
-        return new Amendments(turn, base, deadline, seen, fields);
+        return new Amendments(turn, base, deadline, seen, new PatchedFields(in));
     }
 
-    private static ByteBuffer put(ByteBuffer out, byte[] bytes) {
-        return out.putInt(bytes.length).put(bytes);
-    }
-
-    private static byte[] bytes(ByteBuffer in) {
+    static byte[] bytes(ByteBuffer in) {
         int length = in.getInt();
         if (length < 0 || length > in.remaining()) {
             throw new IllegalArgumentException("a length of " + length);

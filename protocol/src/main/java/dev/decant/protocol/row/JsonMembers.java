@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -75,18 +77,34 @@ public final class JsonMembers {
 
     /** The object with those values: its own names in their order, and then the new ones in the order of their bytes. */
     public byte[] with(SortedMap<String, byte[]> changes) {
+        return with(changes, value -> value);
+    }
+
+    /** It keeps nothing of a removal whose name the object does not have. */
+    <T> byte[] with(Map<String, T> changes, Function<T, byte[]> valueIn) {
+        Map<String, Member> own = byName();
+        Map<String, byte[]> replaced = new HashMap<>();
+        List<Map.Entry<byte[], byte[]>> added = new ArrayList<>();
+        changes.forEach((name, change) -> {
+            byte[] value = valueIn.apply(change);
+            if (own.containsKey(name)) {
+                replaced.put(name, value);
+            } else if (value.length > 0) {
+                added.add(Map.entry(name.getBytes(UTF_8), value));
+            }
+        });
         ByteArrayOutputStream out = new ByteArrayOutputStream(text.length + 64);
         out.write('{');
-        Map<String, byte[]> left = new TreeMap<>(changes);
         for (Member member : members) {
-            byte[] value = changes.containsKey(member.name) ? left.remove(member.name) : valueOf(member);
-            if (value != null) {
-                append(out, Arrays.copyOfRange(text, member.nameAt + 1, member.nameEnd - 1), value);
-            }
+            // A name that comes twice gets its new value once.
+            byte[] value = replaced.replace(member.name, REMOVED);
+            append(
+                    out,
+                    Arrays.copyOfRange(text, member.nameAt + 1, member.nameEnd - 1),
+                    value == null ? valueOf(member) : value);
         }
-        SortedMap<byte[], byte[]> added = new TreeMap<>(Arrays::compareUnsigned);
-        left.forEach((name, value) -> added.put(name.getBytes(UTF_8), value));
-        added.forEach((name, value) -> append(out, name, value));
+        added.sort(Map.Entry.comparingByKey(Arrays::compareUnsigned));
+        added.forEach(it -> append(out, it.getKey(), it.getValue()));
         out.write('}');
         return out.toByteArray();
     }

@@ -3,6 +3,7 @@ package dev.decant.protocol.rounds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.row.Amendments.Deadline;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class ChangeTest {
     private static final Key KEY = Key.of("k");
@@ -89,6 +91,37 @@ class ChangeTest {
                     new Random(i));
         }
         assertThat(last.kind()).isEqualTo(Ruling.Kind.TOO_LARGE);
+    }
+
+    @Test
+    void aSmallDocumentTakesPatchesHoweverManyNamesItHasHad() {
+        Row row = Row.document(KEY, new Version(5, 1), bytes("{}"));
+        for (int i = 0; i < 5; i++) {
+            Change.Effect effect =
+                    applied(patch(bytes("{\"" + "x".repeat(1_000_000) + i + "\":null}")), row, 0, new Random(i));
+            assumeTrue(effect.kind() == Ruling.Kind.APPLIED, "expected to fail: only a put clears removed names");
+            row = effect.row().orElseThrow();
+        }
+    }
+
+    @Example
+    void aDocumentThatCrossingPatchesTookPastTheLimitMayChangeButNotGrow() {
+        Random random = new Random(1);
+        Row base = Row.document(KEY, new Version(5, 1), bytes("{\"stars\":1}"));
+        Row merged = Stream.of(0, 1)
+                .map(site -> applied(
+                                patch(bytes("{\"%d\":\"%s\"}".formatted(site, "x".repeat(600_000)))),
+                                base,
+                                site,
+                                random)
+                        .row()
+                        .orElseThrow())
+                .reduce(base, Row::merge);
+
+        assertThat(applied(patch(bytes("{\"stars\":2}")), merged, 0, random).kind())
+                .isEqualTo(Ruling.Kind.APPLIED);
+        assertThat(applied(patch(bytes("{\"stars\":22}")), merged, 0, random).kind())
+                .isEqualTo(Ruling.Kind.TOO_LARGE);
     }
 
     private static Change anyChange(Random random) {

@@ -117,7 +117,7 @@ class RowMergeTest {
                         Row.document(KEY, ROOT, bytes("{}")).cell(),
                         Amendments.Deadline.NONE,
                         new TreeMap<>(Map.of(site, micros)),
-                        new TreeMap<>(Map.of(name, new Amendments.Field(micros, site, bytes("1"))))));
+                        PatchedFields.of(Map.of(name, new Amendments.Field(micros, site, bytes("1"))))));
     }
 
     private static byte[] bytes(String text) {

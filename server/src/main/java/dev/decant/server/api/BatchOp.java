@@ -40,6 +40,9 @@ record BatchOp(
      */
     static final String RESERVED = "reserved";
 
+    /** A put of what an export has, and no writer could have put. */
+    private static final String PUT_OVERSIZE = "put-oversize";
+
     private static final int LONGEST_NAME_BYTES = 6 * InputValidation.KEY_BYTES + 2;
 
     private static final List<String> FIELDS = List.of(
@@ -176,7 +179,7 @@ record BatchOp(
             Kind kind =
                     switch (op) {
                         case "get" -> Kind.GET;
-                        case "put" -> Kind.PUT;
+                        case "put", PUT_OVERSIZE -> Kind.PUT;
                         case "delete" -> Kind.DELETE;
                         case "patch" -> Kind.PATCH;
                         case "restore" -> Kind.RESTORE;
@@ -205,7 +208,8 @@ record BatchOp(
                         "invalid-op",
                         "with reserved=true give each put, patch and delete a reservation; otherwise give none");
             }
-            call.require(restores ? Role.OPERATOR : kind == Kind.GET ? Role.READER : Role.WRITER);
+            boolean isOversize = op.equals(PUT_OVERSIZE);
+            call.require(restores || isOversize ? Role.OPERATOR : kind == Kind.GET ? Role.READER : Role.WRITER);
             TableRef named = InputValidation.table(call.table(table), Optional.ofNullable(tableId));
             Key checked = InputValidation.key(key);
             return new BatchOp(
@@ -215,7 +219,14 @@ record BatchOp(
                     writes
                             ? WriteRequest.of(
                                     Change.Kind.valueOf(kind.name()),
-                                    hasText ? InputValidation.document(doc).bytes() : new byte[0],
+                                    hasText
+                                            ? InputValidation.document(
+                                                            doc,
+                                                            isOversize
+                                                                    ? InputValidation.MERGED_BYTES
+                                                                    : InputValidation.DOCUMENT_BYTES)
+                                                    .bytes()
+                                            : new byte[0],
                                     ifMatch,
                                     ifNoneMatch,
                                     ttl)

@@ -3,6 +3,7 @@ package dev.decant.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -54,6 +55,7 @@ final class BatchOpExecutor {
     private final ProtocolLoop loop;
     private final Documents documents;
     private final DocumentWrites writes;
+    private final Aside renderer;
     private final ApiCall call;
     private final List<BatchOp> ops;
     private final long began;
@@ -72,10 +74,11 @@ final class BatchOpExecutor {
     private int gets = FIRST_GETS;
     private long bytesRead;
 
-    BatchOpExecutor(ProtocolLoop loop, DocumentWrites writes, ApiCall call, List<BatchOp> ops) {
+    BatchOpExecutor(ProtocolLoop loop, DocumentWrites writes, Aside renderer, ApiCall call, List<BatchOp> ops) {
         this.loop = loop;
         this.documents = writes.documents();
         this.writes = writes;
+        this.renderer = renderer;
         this.call = call;
         this.ops = ops;
         this.began = loop.nanos();
@@ -160,7 +163,7 @@ final class BatchOpExecutor {
                 .thenCompose(valid -> switch (op.kind()) {
                     case GET ->
                         get(op).thenCompose(row -> requireBeforeNextWrite(position, row))
-                                .thenApply(row -> read(row, itsTurn));
+                                .thenCompose(row -> read(row, itsTurn));
                     case PUT, PATCH, DELETE, RESTORE -> write(op);
                     case RESERVE -> reserve(op);
                 })
@@ -235,16 +238,17 @@ final class BatchOpExecutor {
         return orders.computeIfAbsent(Name.of(op), name -> new WriteOrder());
     }
 
-    private Result read(Optional<Row> found, boolean itsTurn) {
+    private CompletableFuture<Result> read(Optional<Row> found, boolean itsTurn) {
         if (found.isEmpty() || found.get().isDeletion()) {
-            return failed(DocumentRoutes.NOT_FOUND);
+            return completedFuture(failed(DocumentRoutes.NOT_FOUND));
         }
         Row row = found.get();
         bytesRead += row.bytes();
         if (!itsTurn && (isOverfull() || !call.tryHold(row.bytes()))) {
-            return READ_AGAIN;
+            return completedFuture(READ_AGAIN);
         }
-        return new Result(200, json -> json.addVersionAndDocument(row));
+        return renderer.run(Renderer.workOf(row), row::document)
+                .thenApply(document -> new Result(200, json -> json.addVersionAndDocument(row, document)));
     }
 
     private boolean isOverfull() {

@@ -9,6 +9,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +33,20 @@ final class DocumentJsonWriter {
     }
 
     DocumentJsonWriter addVersionAndDocument(Row row) {
+        return addVersionAndDocument(row, row.document());
+    }
+
+    DocumentJsonWriter addVersionAndDocument(Row row, ByteBuffer document) {
         addVersion(row.shownVersion().toString()).add(",\"doc\":");
-        bytes.writeBytes(row.document());
+        bytes.writeBytes(document);
         return this;
     }
 
     /** The document as one string, in which even the spaces around it survive any JSON parser. */
     DocumentJsonWriter addVersionAndText(Row row, Optional<SiteCounts.Now> now) {
-        addVersion(row.shownVersion().toString())
-                .add(",\"doc\":")
-                .addText(UTF_8.decode(row.document()).toString());
-        SavedCell.of(row, now).ifPresent(cell -> add(",\"cell\":").addText(cell.toText()));
+        addVersion(row.shownVersion().toString()).add(",\"doc\":").addText(new String(row.text(), UTF_8));
+        SavedCell.of(row, now)
+                .ifPresent(cell -> add(",\"cell\":\"").add(cell.toText()).add("\""));
         return this;
     }
 

@@ -1,8 +1,11 @@
 package dev.decant.server.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -24,7 +27,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Gets, puts, patches and deletes of one document. */
-public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyParser parser, ReplicaHints hints)
+public record DocumentRoutes(
+        Documents documents, DocumentWrites writes, Aside parser, Renderer renderer, ReplicaHints hints)
         implements RouteGroup {
     static final Problem NOT_FOUND = Problem.of(RequestRefused.noDocument());
 
@@ -61,7 +65,7 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
 
     private CompletableFuture<Reply> get(ApiCall call) {
         return read(call, InputValidation.table(call), InputValidation.key(call.path("key")))
-                .thenApply(row -> row.isPresent() ? found(call, row.get()) : NOT_FOUND.reply());
+                .thenCompose(row -> row.isPresent() ? found(call, row.get()) : completedFuture(NOT_FOUND.reply()));
     }
 
     private CompletableFuture<Optional<Row>> read(ApiCall call, TableRef table, Key key) {
@@ -82,12 +86,15 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
         return documents.get(table, key);
     }
 
-    private static Reply found(ApiCall call, Row row) {
+    private CompletableFuture<Reply> found(ApiCall call, Row row) {
         String tag = "\"" + row.shownVersion() + "\"";
         if (call.header("If-None-Match").filter(known -> lists(known, tag)).isPresent()) {
-            return Reply.notModified().with(HttpHeaderNames.ETAG, tag);
+            return completedFuture(Reply.notModified().with(HttpHeaderNames.ETAG, tag));
         }
-        return Reply.ok(Unpooled.wrappedBuffer(row.document())).with(HttpHeaderNames.ETAG, tag);
+        return renderer.reply(
+                call,
+                Renderer.workOf(row),
+                () -> Reply.ok(Unpooled.wrappedBuffer(row.document())).with(HttpHeaderNames.ETAG, tag));
     }
 
     /** Weak tags count too (RFC 9110, 13.1.2), since a proxy that compresses answers weakens them. */
@@ -100,7 +107,8 @@ public record DocumentRoutes(Documents documents, DocumentWrites writes, BodyPar
     private CompletableFuture<Reply> writeBody(ApiCall call, Change.Kind kind) {
         Key key = InputValidation.key(call.path("key"));
         Function<byte[], WriteRequest> request = requestOf(call, kind);
-        return parser.parse(call.body(), body -> {
+        byte[] body = call.body();
+        return parser.run(body.length, () -> {
                     check(body);
                     return request.apply(body);
                 })

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /** Feeds of changed documents. A token with a prefix makes only feeds within it, and reads only its own tables of a wider one. */
-public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements RouteGroup {
+public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer renderer) implements RouteGroup {
     private static final String PATH = "/v1/feeds/{name}";
     private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_.:-]{0,127}");
     private static final int ACK_BYTES = 1 << 20;
@@ -115,7 +115,12 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets) implements Rou
                 })
                 .thenCompose(page -> call.confirmToken()
                         .thenCompose(stillValid -> new SignedAcks(secrets, nameIn(call)).seal(page.ack()))
-                        .thenApply(ack -> render(page, ack)));
+                        .thenCompose(ack -> renderer.reply(
+                                call,
+                                page.changes().stream()
+                                        .mapToLong(it -> Renderer.workOf(it.row()))
+                                        .sum(),
+                                () -> render(page, ack))));
     }
 
     /** The ack comes first, so that a client can ask for the next page before it has parsed this one. */

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class InputValidation {
     static final int KEY_BYTES = 1024;
     static final int DOCUMENT_BYTES = Change.DOCUMENT_BYTES;
+
+    /** Patches of several sites can together make a document larger than any one of them would. */
+    static final int MERGED_BYTES = 16 << 20;
+
     static final String DOCUMENT_TOO_LARGE = "document-too-large";
     static final String TABLE_ID = "tableId";
     static final Duration USUAL_RETAIN = Duration.ofHours(24);
@@ -67,7 +71,7 @@ final class InputValidation {
         return document(value, DOCUMENT_BYTES);
     }
 
-    private static RawJson document(@Nullable RawJson value, int mostBytes) {
+    static RawJson document(@Nullable RawJson value, int mostBytes) {
         if (value == null || !value.isObject()) {
             throw Problem.invalid("invalid-document", "a document must be one JSON object");
         }

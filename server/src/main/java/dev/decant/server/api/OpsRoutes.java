@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
@@ -17,9 +18,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code POST /v1/batch}: many gets, puts and deletes in one request. */
-public record OpsRoutes(ProtocolLoop loop, DocumentWrites writes, BodyParser parser, ImportThrottle imports)
+public record OpsRoutes(
+        ProtocolLoop loop, DocumentWrites writes, Aside parser, Renderer renderer, ImportThrottle imports)
         implements RouteGroup {
     private static final int BODY_BYTES = 16 << 20;
+
+    /** Doubles the body, for a row that the patches of several sites have taken past the limits. */
+    private static final String OVERSIZE = "oversize";
 
     /** What a reservation adds to its op. A batch that fits without them must fit with them. */
     private static final int RESERVATION_BYTES = ",\"reservation\":\"\"".length() + DocumentWrites.CHARACTERS;
@@ -27,22 +32,26 @@ public record OpsRoutes(ProtocolLoop loop, DocumentWrites writes, BodyParser par
     @Override
     public void addTo(Routes routes) {
         routes.post("/v1/batch", Role.READER, this::batch)
-                .withQuery(BatchOp.RESERVED)
+                .withQuery(BatchOp.RESERVED, OVERSIZE)
                 .actingOnEveryRepeat()
                 .in(Lane.MANY_DOCUMENTS)
                 .withBodyUpTo(BODY_BYTES, BatchOp.TOO_MANY)
                 .withMoreBodyFor(BatchOp.RESERVED, BatchOp.MOST * RESERVATION_BYTES)
+                .withMoreBodyFor(OVERSIZE, BODY_BYTES)
                 .checkingPrefixItself();
     }
 
     private CompletableFuture<Reply> batch(ApiCall call) {
-        return parser.parse(call.body(), body -> BatchOp.parseAll(call))
+        if (InputValidation.flag(call, OVERSIZE)) {
+            call.require(Role.OPERATOR);
+        }
+        return parser.run(call.body().length, () -> BatchOp.parseAll(call))
                 .thenCompose(ops -> imports.admit(
                                 call.grant().actor(),
                                 ops.stream().filter(BatchOp::isWrite).count(),
                                 call.body().length)
-                        .thenCompose(admitted ->
-                                call.onRecord(restoresOf(ops), new BatchOpExecutor(loop, writes, call, ops)::run)));
+                        .thenCompose(admitted -> call.onRecord(
+                                restoresOf(ops), new BatchOpExecutor(loop, writes, renderer.aside(), call, ops)::run)));
     }
 
     /** For the audit record, which is no place for documents. */

@@ -18,14 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of a backup, as a batch asks for it to be stored. */
 record RestoreRequest(DocumentVersion version, byte[] document, SavedCell cell) {
-    /** Patches of several sites can together make a document larger than any one of them would. */
-    private static final int MERGED_BYTES = 16 << 20;
-
     /** Any thread may call it. */
     static RestoreRequest of(Key key, String version, @Nullable RawJson document, @Nullable RawJson cell) {
         byte[] text = (cell == null
                         ? InputValidation.documentIn(document)
-                        : InputValidation.documentIn(document, MERGED_BYTES))
+                        : InputValidation.documentIn(document, InputValidation.MERGED_BYTES))
                 .bytes();
         RestoreRequest request = new RestoreRequest(
                 InputValidation.version(version),
@@ -47,13 +44,13 @@ record RestoreRequest(DocumentVersion version, byte[] document, SavedCell cell) 
     /** Servers take the parts of a stored row to be valid. */
     private void requireJson() {
         if (!cell.fields().isEmpty()) {
-            InputValidation.document(cell.base(), InputValidation.DOCUMENT_BYTES);
+            InputValidation.document(cell.base(), InputValidation.MERGED_BYTES);
         }
         cell.fields().forEach((name, field) -> {
             SortedMap<String, byte[]> alone = new TreeMap<>(Map.of(name, "0".getBytes(UTF_8)));
             JsonMembers none = new JsonMembers(JsonMembers.REMOVED);
-            byte[] named =
-                    InputValidation.document(none.with(alone), MERGED_BYTES).bytes();
+            byte[] named = InputValidation.document(none.with(alone), InputValidation.MERGED_BYTES)
+                    .bytes();
             if (!none.changedBy(new JsonMembers(named)).keySet().equals(alone.keySet())
                     || (field.value().length > 0
                             && !InputValidation.json(field.value()).isUtf8())) {

@@ -29,8 +29,10 @@ public final class ScanRoutes implements RouteGroup {
 
     private final Documents documents;
     private final SiteCounts counts;
+    private final Renderer renderer;
 
-    public ScanRoutes(Documents documents, SiteCounts counts) {
+    public ScanRoutes(Documents documents, SiteCounts counts, Renderer renderer) {
+        this.renderer = renderer;
         this.counts = counts;
         this.documents = documents;
     }
@@ -72,8 +74,8 @@ public final class ScanRoutes implements RouteGroup {
             throw Problem.invalid("invalid-cursor", "pass a cursor with the segment and segments that it came from");
         }
         return read(call, start, limit)
-                .thenCompose(scanned ->
-                        render(scanned, exact, cursors, new Position(scanned.table(), scanned.rest()).toString()));
+                .thenCompose(scanned -> render(
+                        call, scanned, exact, cursors, new Position(scanned.table(), scanned.rest()).toString()));
     }
 
     /** Its cursor is good only with the same prefix and order, and outranks {@code after}, so that a client can just add it. */
@@ -99,6 +101,7 @@ public final class ScanRoutes implements RouteGroup {
                         place.map(it -> all.from(it.cut())).orElse(first),
                         limit)
                 .thenCompose(scanned -> render(
+                        call,
                         scanned,
                         exact,
                         cursors,
@@ -138,12 +141,17 @@ public final class ScanRoutes implements RouteGroup {
         return HashRange.slice(call.query("segment", 0, segments - 1, 0), segments);
     }
 
-    private CompletableFuture<Reply> render(Documents.Scanned scanned, boolean exact, Cursors cursors, String next) {
-        return exact
-                        && scanned.page().rows().stream()
-                                .anyMatch(it -> !it.deadline().equals(Amendments.Deadline.NONE))
-                ? counts.now().thenApply(now -> render(scanned, true, cursors, next, Optional.of(now)))
-                : completedFuture(render(scanned, exact, cursors, next, Optional.empty()));
+    private CompletableFuture<Reply> render(
+            ApiCall call, Documents.Scanned scanned, boolean exact, Cursors cursors, String next) {
+        List<Row> rows = scanned.page().rows();
+        CompletableFuture<Optional<SiteCounts.Now>> counted =
+                exact && rows.stream().anyMatch(it -> !it.deadline().equals(Amendments.Deadline.NONE))
+                        ? counts.now().thenApply(Optional::of)
+                        : completedFuture(Optional.empty());
+        return counted.thenCompose(now -> renderer.reply(
+                call,
+                rows.stream().mapToLong(Renderer::workOf).sum(),
+                () -> render(scanned, exact, cursors, next, now)));
     }
 
     private static Reply render(

@@ -236,7 +236,8 @@ final class HttpExchange {
     /** A large answer counts until it is sent. Only a read's can be refused, since a write has had its effect. */
     private Reply withRoom(Reply reply) {
         int bytes = reply.body().readableBytes();
-        return bytes <= RequestAdmission.SMALL_BYTES || !head.method().equals(HttpMethod.GET) || share.holdAnswer(bytes)
+        boolean isRead = head.method().equals(HttpMethod.GET) || route.laneOf(target) == Route.Lane.WAITING;
+        return bytes <= RequestAdmission.SMALL_BYTES || !isRead || share.holdAnswer(bytes)
                 ? reply
                 : Problem.overloaded(RequestAdmission.ANSWERS).reply();
     }

@@ -2,6 +2,7 @@ package dev.decant.server.http;
 
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.documents.NotYet;
+import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.UnknownCellKind;
@@ -47,6 +48,8 @@ public final class Problem extends RuntimeException {
             return problem;
         } else if (failure instanceof RequestRefused refusal) {
             return new Problem(statusOf(refusal.kind()), refusal.code(), refusal.getMessage());
+        } else if (failure instanceof Overloaded) {
+            return overloaded(String.valueOf(failure.getMessage()));
         } else if (failure instanceof Unavailable || failure instanceof UnknownCellKind) {
             return new Problem(503, "unavailable", failure.getMessage());
         } else if (failure instanceof NotYet) {

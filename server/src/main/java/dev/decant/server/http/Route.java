@@ -2,7 +2,10 @@ package dev.decant.server.http;
 
 import dev.decant.server.access.Role;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +40,7 @@ public final class Route {
     private final boolean takesRest;
     private int bodyBytes = DEFAULT_BODY_BYTES;
     private String tooLargeCode = "body-too-large";
-    private String extraParameter = "";
-    private int extraBytes;
+    private final Map<String, Integer> extraBytes = new HashMap<>();
     private boolean checksPrefixItself;
     private Lane lane = Lane.CONTROL;
     private String waitsWith = "";
@@ -64,10 +66,9 @@ public final class Route {
         return this;
     }
 
-    /** A request with this query parameter may have a body that is so much larger. */
+    /** A request with this flag may have a body that is so much larger. */
     public Route withMoreBodyFor(String parameter, int bytes) {
-        extraParameter = parameter;
-        extraBytes = bytes;
+        extraBytes.put(parameter, bytes);
         return this;
     }
 
@@ -190,8 +191,11 @@ public final class Route {
 
     void requireRoomFor(long bytes, RequestTarget target) {
         if (bytes > bodyBytes
-                && (bytes > bodyBytes + extraBytes
-                        || target.parameter(extraParameter).isEmpty())) {
+                && bytes - bodyBytes
+                        > extraBytes.entrySet().stream()
+                                .filter(it -> target.parameter(it.getKey()).equals(Optional.of("true")))
+                                .mapToLong(Map.Entry::getValue)
+                                .sum()) {
             throw new Problem(413, tooLargeCode, "send a body of at most " + bodyBytes + " bytes");
         }
     }
