@@ -18,6 +18,9 @@ public interface StepWork {
     /** Fails unless the target has just answered in every site. */
     CompletableFuture<Void> answeredLately(Storage target);
 
+    /** Fails unless the replicas that this site uses serve every shard of the target. */
+    CompletableFuture<Void> requireServed(Storage target);
+
     /** A held move may have waited for days, and a promotion can be cancelled only while its target answers. */
     CompletableFuture<Void> beforePromotion(MoveTask task);
 

@@ -34,6 +34,11 @@ record StepsAfterCopy(StepWork work, Function<TableIncarnation, CompletableFutur
     }
 
     @Override
+    public CompletableFuture<Void> requireServed(Storage target) {
+        return work.requireServed(target);
+    }
+
+    @Override
     public CompletableFuture<Void> beforePromotion(MoveTask task) {
         return requireCopied.apply(task.incarnation()).thenCompose(copied -> work.beforePromotion(task));
     }
