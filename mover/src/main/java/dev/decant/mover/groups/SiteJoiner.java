@@ -1,5 +1,6 @@
 package dev.decant.mover.groups;
 
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.Safeguard;
@@ -111,7 +112,8 @@ public final class SiteJoiner {
                         : forEachTable(COPIES_AT_ONCE, this::copy))
                 .thenCompose(all -> beCounted())
                 .thenCompose(counted -> catchUp())
-                .thenCompose(caughtUp -> sites.announce(settings.site(), SiteFact.Stage.ACTIVE))
+                .thenRun(this::requireNoRetirement)
+.thenCompose(caughtUp -> sites.announce(settings.site(), SiteFact.Stage.ACTIVE))
                 .whenComplete((joined, failure) -> {
                     if (failure != null) {
                         ports.events()
@@ -122,6 +124,13 @@ public final class SiteJoiner {
                                                 + Async.cause(failure).getMessage());
                     }
                 });
+    }
+
+    /** The others may have fenced without this site's agreement, which its guests would need to leave their host in time. */
+    private void requireNoRetirement() {
+        if (sites.facts().isRetiring()) {
+            throw new Unavailable("the retirement of another site to end");
+        }
     }
 
     private CompletableFuture<Void> copy(String table) {

@@ -78,6 +78,11 @@ public record SiteFacts(String site, List<String> all, List<SiteFact> facts) {
         return silent.isEmpty() ? awaited(Stage.FENCED, leaving()) : silent;
     }
 
+    /** Whether a retirement is under way that this site has a part in. */
+    public boolean isRetiring() {
+        return !awaited().isEmpty() || next().isPresent();
+    }
+
     /** What this site says next. */
     Optional<SiteFact> next() {
         return agreeOrFence().or(this::endCircle);
@@ -115,7 +120,10 @@ public record SiteFacts(String site, List<String> all, List<SiteFact> facts) {
         return new SiteFacts(other, all, facts);
     }
 
-    /** It fences only what all the rest have agreed to, since a fence may spread to them. */
+    /**
+     * It fences only what all the rest have agreed to, since a fence may spread to them. But a new site that is not counted yet has
+     * nothing to lose by that, and its catalog may be unable to join, and so to agree, until the fence has spread to it.
+     */
     private Optional<SiteFact> agreeOrFence() {
         List<String> leaving = leaving();
         return facts.stream()
@@ -126,7 +134,7 @@ public record SiteFacts(String site, List<String> all, List<SiteFact> facts) {
                 .or(() -> Optional.of(new SiteFact(site, Stage.FENCED, leaving))
                         .filter(it -> !leaving.isEmpty()
                                 && !facts.contains(it)
-                                && awaited(Stage.AGREED, leaving).isEmpty()));
+                                && awaited(Stage.AGREED, leaving).stream().noneMatch(this::counts)));
     }
 
     SiteFact agreeTo(Collection<String> more) {

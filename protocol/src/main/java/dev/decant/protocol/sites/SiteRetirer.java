@@ -23,15 +23,14 @@ public record SiteRetirer(SiteRegistry sites, SiteFence fence, EventListener eve
             stop.run();
             return Async.done();
         }
-        Optional<SiteFact> next = known.next();
-        if (known.awaited().isEmpty() && next.isEmpty()) {
+        if (!known.isRetiring()) {
             return Async.done();
         }
         // Nothing can be settled while a lost site counts, so this site's facts are sent again. The settling is for
         // the last of them, which their own site may already have stopped sending.
         List<SiteFact> own = known.own();
         return (own.isEmpty() ? Async.done() : sites.record(own))
-                .thenCompose(sent -> next.map(this::say).orElseGet(sites::settle));
+                .thenCompose(sent -> known.next().map(this::say).orElseGet(sites::settle));
     }
 
     /** For ever, since all of this site's nodes in a ring may lose their disks, and then wait for a retired site. */
