@@ -858,7 +858,7 @@ paths:
       tags: [Repairs]
       operationId: reopenTable
       summary: Serve lost shards again
-      description: A shard that every site has lost is refused. This serves it again, without its documents. It needs every site, and changes no other shard.
+      description: A shard that every site has lost is refused. This has movers fill it from an older copy, which lacks the later writes, or else serves it empty. It needs every site, and changes no other shard.
       x-role: operator
       responses:
         "200":

@@ -14,74 +14,78 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** An operator's word that a table's lost shards are to be served again, without the documents that no disk has. */
+/** An operator's word that a table's lost shards are to be served again: as an older copy has them, or else empty. */
 public record ShardReopener(Replicas replicas, Settings settings, Catalog catalog) {
-    /** Needs every site. It leaves alone what movers can restore, and gives the share of the table that it has opened. */
+    /** Needs every site. It leaves alone what movers can restore in full, and gives the share of the table that it has given up. */
     public CompletableFuture<Double> reopen(String table) {
-        double[] share = {0};
-        return catalog.load(table)
-                .thenCompose(facts -> {
+        return catalog.settle(table).thenCompose(facts -> {
                     if (LostShards.readable(facts).isEmpty()) {
                         throw RequestRefused.noTable(table);
                     }
-                    // A deleted table of the name counts too: its lost shard would hold up every repair.
-                    // So does a creation that is not promoted yet, which may wait for a site that cannot join without
-                    // it.
-                    // Movers then fill any other live storage from this one.
-                    return Async.forEach(
-                            LostShards.readable(facts),
-                            1,
-                            incarnation -> shardsToServe(incarnation)
-                                    .thenCompose(shards -> Async.forEach(
-                                            shards,
-                                            Copies.SHARDS_AT_ONCE,
-                                            shard -> isLost(incarnation, shard)
-                                                    .thenCompose(isLost -> isLost
-                                                            ? reopen(table, shard)
-                                                                    .thenRun(() -> share[0] += shard.range()
-                                                                            .fraction())
-                                                            : Async.done()))));
+                    // A deleted table of the name counts too: its lost shard would hold up every repair. So does a
+                    // creation that is not promoted yet, which may wait for a site that cannot join without it.
+                    return Async.map(LostShards.readable(facts), incarnation -> reopen(table, incarnation));
                 })
-                .thenApply(reopened -> share[0]);
+                .thenApply(shares -> shares.stream().mapToDouble(it -> it).sum());
     }
 
-    /** Of the copy that this site last switched to. If all of that one's sites are retired, of another that is live. */
-    private CompletableFuture<List<Shard>> shardsToServe(TableIncarnation incarnation) {
+    private CompletableFuture<Double> reopen(String table, TableIncarnation incarnation) {
+        return liveCopies(incarnation)
+                .thenCompose(live -> Async.map(live, storage -> {
+                    double[] share = {0};
+                    return Copies.forEachShard(storage, shard -> giveUp(table, incarnation, shard, storage.equals(live.get(0)))
+                                    .thenAccept(isGivenUp -> share[0] += isGivenUp ? shard.range().fraction() : 0))
+                            .thenApply(all -> share[0]);
+                }))
+                .thenApply(shares -> shares.stream().reduce(0.0, Math::max));
+    }
+
+    /** @param mayOpen whether to open the shard if no copy is left. Movers fill the other live storages from that one */
+    private CompletableFuture<Boolean> giveUp(String table, TableIncarnation incarnation, Shard shard, boolean mayOpen) {
+        AcceptedLosses losses = new AcceptedLosses(replicas, settings);
+        return wholeCopies(incarnation, shard).thenCompose(whole ->
+                whole.stream().anyMatch(it -> it.id().equals(shard.storage()) || !losses.isNeededFor(incarnation, it))
+                        ? CompletableFuture.completedFuture(false)
+                        : losses.accept(shard)
+                                .thenCompose(accepted -> whole.isEmpty() && mayOpen ? open(table, shard) : Async.done())
+                                .thenApply(done -> true));
+    }
+
+    /** Of any site, unless their own sites are all retired. The one that this site last switched to comes first. */
+    private CompletableFuture<List<Storage>> liveCopies(TableIncarnation incarnation) {
         List<Storage> copies = Stream.concat(
                         incarnation.lastSwitchIn(settings.site()).stream(),
-                        Copies.live(incarnation, settings.site()).stream())
+                        Stream.concat(Stream.of(settings.site()), settings.sites().stream()).flatMap(site -> Copies.live(incarnation, site).stream()))
+                .distinct()
                 .toList();
         return Async.map(copies, replicas::isGone)
-                .thenApply(gone ->
-                        copies.isEmpty() ? List.of() : Shard.allOf(copies.get(Math.max(0, gone.indexOf(false)))));
+                .thenApply(gone -> copies.stream().filter(it -> !gone.get(copies.indexOf(it))).toList());
     }
 
-    /** Whether no site has all of these hashes in any one copy of the table. */
-    private CompletableFuture<Boolean> isLost(TableIncarnation incarnation, Shard lost) {
-        List<Storage> copies = incarnation.storages(settings.sites()).stream()
-                .filter(it -> incarnation.orders().stream()
-                        .noneMatch(order ->
-                                order.reached(Step.PURGED) && order.order().retires(it)))
-                .toList();
-        return Async.map(copies, copy -> isWholeSomewhere(copy, lost)).thenApply(whole -> !whole.contains(true));
+    /** Those of which some site has all of these hashes. */
+    private CompletableFuture<List<Storage>> wholeCopies(TableIncarnation incarnation, Shard lost) {
+        List<Storage> copies = incarnation.storages(settings.sites());
+        return Async.map(copies, copy -> isWholeSomewhere(incarnation, copy, lost))
+                .thenApply(whole -> copies.stream().filter(it -> whole.get(copies.indexOf(it))).toList());
     }
 
     /** No mover can restore anything from a copy whose sites are all retired. */
-    private CompletableFuture<Boolean> isWholeSomewhere(Storage copy, Shard lost) {
+    private CompletableFuture<Boolean> isWholeSomewhere(TableIncarnation incarnation, Storage copy, Shard lost) {
+        boolean mayBeSealed = incarnation.orders().stream().anyMatch(it -> it.reached(Step.PURGED) && it.order().retires(copy));
         return replicas.isGone(copy)
                 .thenCompose(isGone -> Async.map(
                         isGone ? List.<String>of() : settings.sites(),
-                        site -> Async.map(
-                                        Copies.shardsWithin(copy, lost.range()),
-                                        shard -> replicas.holderIn(site, shard))
-                                .thenApply(holders -> holders.stream().allMatch(Optional::isPresent))))
+                        site -> Async.map(Copies.shardsWithin(copy, lost.range()), shard -> mayBeSealed
+                                ? replicas.marks().ofFilled(site, shard).handle((quorum, failure) -> failure == null)
+                                : replicas.holderIn(site, shard).thenApply(Optional::isPresent))
+                                .thenApply(shards -> !shards.contains(false))))
                 .thenApply(sites -> sites.contains(true));
     }
 
-    private CompletableFuture<?> reopen(String table, Shard shard) {
+    private CompletableFuture<Void> open(String table, Shard shard) {
         TransferCalls.Open open = new TransferCalls.Open(shard, table);
         return replicas.answering(settings.site(), shard)
                 .thenCompose(answers -> Async.map(
-                        answers, it -> replicas.errands().run(it.from(), TransferCalls.REOPEN, open, () -> true)));
+                        answers, it -> replicas.errands().run(it.from(), TransferCalls.REOPEN, open, () -> true))).thenAccept(opened -> {});
     }
 }

@@ -1,0 +1,45 @@
+package dev.decant.mover.groups;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.format.Shard;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An operator's word that a lost shard may be filled from a copy which lacks later writes. It names the terms of the replicas that
+ * lack the shard. One that loses it again takes a new term, so the word covers no later loss.
+ */
+record AcceptedLosses(Replicas replicas, Settings settings) {
+    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("accepted-losses").keptFor(Duration.ofDays(7));
+
+    /** Whether a fill from that copy could take back a write that some site has acknowledged. */
+    boolean isNeededFor(TableIncarnation incarnation, Storage copy) {
+        return !settings.sites().stream().allMatch(site -> incarnation.isCurrentIn(site, copy));
+    }
+
+    /** For every site, as only one may have the older copy. */
+    CompletableFuture<Void> accept(Shard lost) {
+        return Async.map(settings.sites(), site -> keysIn(site, lost))
+                .thenCompose(keys -> replicas.store().metadata().write(PARTITION,
+                        keys.stream().flatMap(List::stream).distinct().map(key -> new MetadataRow(key, 1, new byte[0])).toList()));
+    }
+
+    CompletableFuture<Boolean> isAccepted(Shard lost) {
+        return keysIn(settings.site(), lost)
+                .thenCompose(keys -> Async.map(keys, key -> MetadataReads.line((from, limit) -> replicas.store().metadata().read(PARTITION, from, limit), key)))
+                .thenCombine(replicas.group(lost.group()), (words, group) -> words.stream().filter(Optional::isPresent).count() >= group.quorum());
+    }
+
+    private CompletableFuture<List<String>> keysIn(String site, Shard shard) {
+        return replicas.answering(site, shard)
+                .thenApply(answers -> answers.stream().map(it -> shard.storage() + " " + shard.range().from() + " " + it.voice().term().tie()).toList());
+    }
+}
