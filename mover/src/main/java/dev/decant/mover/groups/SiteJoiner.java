@@ -1,5 +1,6 @@
 package dev.decant.mover.groups;
 
+import dev.decant.protocol.sites.SiteFacts;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
@@ -96,9 +97,21 @@ public final class SiteJoiner {
         return rounds.isStarted() && isJoining() && isInCharge.getAsBoolean();
     }
 
-    /** It goes on extending groups for ever, as one may have been made by a process that had not heard of this site. */
     private CompletableFuture<Void> round() {
-        if (!sites.facts().hasReached(settings.site(), SiteFact.Stage.ADDED) || !isInCharge.getAsBoolean()) {
+        return isInCharge.getAsBoolean() ? CompletableFuture.allOf(introduceOthers(), extendAndJoin()) : Async.done();
+    }
+
+    private CompletableFuture<Void> introduceOthers() {
+        SiteFacts known = sites.facts();
+        return Async.forEach(
+                known.all().stream().filter(it -> !isJoining() && known.isJoining(it) && !known.leaving().contains(it)).toList(),
+                1,
+                new SiteAdder(replicas.store())::introduce);
+    }
+
+    /** It goes on extending groups for ever, as one may have been made by a process that had not heard of this site. */
+    private CompletableFuture<Void> extendAndJoin() {
+        if (!sites.facts().hasReached(settings.site(), SiteFact.Stage.ADDED)) {
             return Async.done();
         }
         return new SiteAdder(replicas.store())

@@ -1,5 +1,7 @@
 package dev.decant.store.catalog;
 
+import dev.decant.store.format.Holder;
+import dev.decant.store.call.Peers;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -159,6 +161,22 @@ public record SiteAdder(StoreClient store) {
                 .thenCompose(settled -> store.directory().recordNodes(newcomer.nodes))
                 .thenCompose(listed -> store.catalog().writeAddition(newcomer.site, part))
                 .thenRun(() -> store.charters().learnSites(part));
+    }
+
+    /** Gives the charter to a new site's catalog nodes, which are seeds of the rest. Their own seeds may all have been removed. */
+    public CompletableFuture<Void> introduce(String site) {
+        return store.charters().get().thenCompose(charter -> Async.forEach(
+                charter.has(site) ? charter.catalog(Group.CATALOG).candidatesIn(site) : List.<Holder>of(),
+                CALLS_AT_ONCE,
+                holder -> Async.bestEffort(introduce(holder.node(), charter))));
+    }
+
+    private CompletableFuture<?> introduce(NodeRef node, Charter charter) {
+        Peers peers = store.quorums().peers();
+        return peers.call(node, NodeCalls.GREET, Call.NOTHING, store.limits().callTimeout())
+                .thenCompose(greeting -> greeting.charter().isEmpty() && greeting.node().name().equals(node.name())
+                        ? peers.call(node, NodeCalls.FOUND, charter, store.limits().callTimeout())
+                        : CompletableFuture.completedFuture(Call.NOTHING));
     }
 
     /** In a site that was added, names its holders in each group that lacks them. */
