@@ -169,7 +169,7 @@ public final class LostShards {
                         reported.remove(shard);
                         return Async.done();
                     }
-                    if (RivalCreations.isUnopened(incarnation, storage, settings.site())) {
+                    if (RivalCreations.isUnopened(incarnation, storage, settings)) {
                         return copies.open(new Owner(table, incarnation.number()), storage);
                     }
                     return farHolder(shard)

@@ -1,5 +1,10 @@
 package dev.decant.mover.groups;
 
+import dev.decant.protocol.sites.SiteFact;
+import dev.decant.protocol.sites.SiteFacts;
+import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.protocol.catalog.OrderState;
+import java.util.List;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.protocol.catalog.Order;
@@ -35,7 +40,7 @@ public final class RivalCreations {
                     || !facts.isDriven(incarnation.top().rank())
                     || settings.siteRegistry().isRetiredHere()) {
                 for (Storage storage : incarnation.everLive(settings.sites())) {
-                    if (isUnopened(incarnation, storage, settings.site()) && begun.add(storage)) {
+                    if (isUnopened(incarnation, storage, settings) && begun.add(storage)) {
                         open(new Owner(facts.table(), incarnation.number()), storage, TRIES);
                     }
                 }
@@ -55,13 +60,28 @@ public final class RivalCreations {
                         }));
     }
 
-    /** Whether it is a creation's target that the site has not confirmed, so that no write can rest on it alone. */
-    static boolean isUnopened(TableIncarnation incarnation, Storage storage, String site) {
-        return incarnation.orders().stream()
-                        .anyMatch(it -> it.order().kind() == Order.Kind.CREATION
-                                && it.order().targets(storage)
-                                && it.confirmation(Step.MIRRORING, site).isEmpty())
-                && incarnation.orders().stream()
-                        .noneMatch(it -> it.order().targets(storage) && it.reached(Step.COPIED));
+    /**
+     * Whether it is a creation's target that the site has not confirmed, or a mirror that the others have filled after retiring this
+     * site. No write of this site can rest on either alone.
+     */
+    static boolean isUnopened(TableIncarnation incarnation, Storage storage, Settings settings) {
+        List<OrderState> orders = incarnation.orders().stream().filter(it -> it.order().targets(storage)).toList();
+        // COPIED stands for the confirmation of every site that counted, should this one have lost its own.
+        boolean isCopied = orders.stream().anyMatch(it -> it.reached(Step.COPIED));
+        SiteRegistry sites = settings.siteRegistry();
+        return orders.stream()
+                .anyMatch(it -> it.order().kind() == Order.Kind.CREATION
+                        ? it.confirmation(Step.MIRRORING, settings.site()).isEmpty()
+                                && (!isCopied || wentOnWithoutThisSite(it, sites))
+                        : sites.isRetiredHere() && it.rank().made(storage) && wentOnWithoutThisSite(it, sites));
+    }
+
+    /** Whether only sites beyond a retirement have confirmed anything of it. An added site has tables that it never confirmed. */
+    private static boolean wentOnWithoutThisSite(OrderState order, SiteRegistry sites) {
+        SiteFacts known = sites.facts();
+        return !known.hasReached(known.site(), SiteFact.Stage.ADDED)
+                && !order.confirmations().isEmpty()
+                && order.confirmations().stream()
+                        .allMatch(it -> sites.isRetiredHere() ? !it.site().equals(known.site()) : known.retired().contains(it.site()));
     }
 }
