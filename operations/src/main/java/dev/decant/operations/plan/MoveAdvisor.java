@@ -1,5 +1,6 @@
 package dev.decant.operations.plan;
 
+import java.util.stream.Collectors;
 import static java.util.Comparator.comparingDouble;
 
 import dev.decant.mover.capacity.DiskBudget;
@@ -49,7 +50,7 @@ public final class MoveAdvisor {
     public PlanProposal rebalance() {
         for (List<String> peers : survey.placements().stream()
                 .filter(it -> !it.closed())
-                .map(one -> open(one::isLike))
+                .map(one -> open(one::isLike)).filter(it -> !it.isEmpty())
                 .distinct()
                 .toList()) {
             if (peers.size() == 1) {
@@ -157,7 +158,10 @@ public final class MoveAdvisor {
     }
 
     private List<Table> largestFirst(Predicate<Table> wanted) {
-        return survey.largestFirst().stream().filter(wanted).toList();
+        Map<Boolean, List<Table>> byLoss = survey.largestFirst().stream().filter(wanted)
+                .collect(Collectors.groupingBy(it -> survey.lost().contains(it.primary().placement())));
+        byLoss.getOrDefault(true, List.of()).forEach(it -> proposal.note(it.name() + " is left out: all of its sites are retired"));
+        return byLoss.getOrDefault(false, List.of());
     }
 
     private void proposeAny(Table table, List<String> targets, String why) {
@@ -213,7 +217,7 @@ public final class MoveAdvisor {
 
     private List<String> open(Predicate<Placement> wanted) {
         return survey.placements().stream()
-                .filter(placement -> !placement.closed() && wanted.test(placement))
+                .filter(placement -> !placement.closed() && !survey.lost().contains(placement.name()) && wanted.test(placement))
                 .map(Placement::name)
                 .toList();
     }

@@ -17,13 +17,14 @@ import java.util.Optional;
  * @param disks by placement, for those that report them
  * @param storages how many copies each placement holds: primaries, targets, and those kept for a rollback
  * @param seatings by placement, for those whose machines can differ
+ * @param lost the placements whose sites are all retired
  */
 public record TableSurvey(
         List<Table> tables,
         List<Placement> placements,
         Map<String, Disk> disks,
         Map<String, Integer> storages,
-        Map<String, Seating> seatings) {
+        Map<String, Seating> seatings, List<String> lost) {
 
     /** @param movingTo the target of its move, if it has one that is not yet promoted */
     public record Table(

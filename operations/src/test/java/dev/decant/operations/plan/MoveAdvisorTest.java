@@ -149,7 +149,7 @@ class MoveAdvisorTest {
     }
 
     private MoveAdvisor advisor() {
-        return new MoveAdvisor(new TableSurvey(tables, placements, disks, Map.of(), Map.of()));
+        return new MoveAdvisor(new TableSurvey(tables, placements, disks, Map.of(), Map.of(), List.of()));
     }
 
     /** Through the file, as an operator would get them. */

@@ -112,7 +112,7 @@ class RingBalancerTest {
                 new Placement("other", false, false),
                 new Placement("cold", true, false));
         IntStream.range(0, 4).forEach(it -> table("t" + it, 1, GB, 0, 0));
-        TableSurvey survey = new TableSurvey(tables, placements, Map.of(), Map.of(), Map.of());
+        TableSurvey survey = new TableSurvey(tables, placements, Map.of(), Map.of(), Map.of(), List.of());
 
         assertThat(new MoveAdvisor(survey).rebalance().moves()).isZero();
         assertThat(new MoveAdvisor(survey)
@@ -132,7 +132,7 @@ class RingBalancerTest {
                 List.of(new Placement("hot", false, false)),
                 Map.of(),
                 Map.of(),
-                Map.of("hot", new Seating(groups, true)));
+                Map.of("hot", new Seating(groups, true)), List.of());
         MovePlan plan = MovePlan.parse(new MoveAdvisor(survey).rebalance().toText("b", Duration.ZERO));
         assertThat(plan.problems()).isEmpty();
         plan.moves()

@@ -1,5 +1,7 @@
 package dev.decant.sim.batch;
 
+import dev.decant.operations.plan.MoveAdvisor;
+import dev.decant.mover.config.Placement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -107,6 +109,20 @@ class SurveyTest {
             assertThat(sizes[i]).isBetween(i % 3 == 0 ? 20_000L : 0, i % 3 == 0 ? 80_000L : 0);
         }
         assertThat(calls).hasSizeLessThan(10);
+    }
+
+    @Test
+    void aTableWhoseSitesAreAllRetiredIsLeftOutOfPlans() {
+        ask(0, role -> deployment.addPlacement(role, new Placement("far@hot", false, false).onlyIn(List.of("west"))));
+        ask(0, role -> role.tables().create("lost", "far", 4, Optional.empty(), "test"));
+        create("healthy");
+        ask(0, role -> role.sites().retire(List.of("west")).thenApply(ordered -> true));
+        world.runFor(ofMinutes(1));
+
+        assertThat(ask(0, role -> role.plans().propose("rebalance", MoveAdvisor::rebalance)).moves()).isZero();
+        assertThat(ask(0, role -> role.plans().propose("archive", it -> it.archive(Duration.ZERO, Optional.of("cold")))).plan())
+                .contains("lost is left out: all of its sites are retired").containsPattern("healthy +placement=cold");
+        assertThat(bytesOf("lost")).isZero();
     }
 
     private long bytesOf(String table) {
