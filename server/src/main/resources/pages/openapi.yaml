@@ -1362,6 +1362,7 @@ components:
         retain: {$ref: "#/components/schemas/Duration"}
         collect: {type: [string, "null"], description: The age beyond which it drops deletion markers.}
         erased: {type: boolean, description: "Whether it collects, and no node's files hold those keys or their documents any more. From `purged` until then, `waitingFor` says why not."}
+        neverErased: {type: boolean, description: "Whether it will not be erased, as it does not collect, was cancelled or rolled back, or had to keep a marker."}
         batch: {type: [string, "null"]}
         orderedBy: {type: string}
         orderedIn: {type: string, description: A site.}

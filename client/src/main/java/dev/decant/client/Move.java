@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
  * @param released whether an operator has told this held move to be promoted
  * @param collect the age beyond which it drops deletion markers, or null
  * @param erased whether no node's files hold those markers' keys or their documents any more
+ * @param neverErased whether it will not be, as it does not collect, was undone, or had to keep a marker
  * @param sites those that it waits for, which are all but the retired. Null from a server of an earlier release
  */
 public record Move(
@@ -33,7 +34,7 @@ public record Move(
         boolean released,
         String retain,
         String collect,
-        boolean erased,
+        boolean erased, boolean neverErased,
         String batch,
         String orderedBy,
         String orderedIn,

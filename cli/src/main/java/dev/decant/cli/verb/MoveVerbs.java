@@ -247,13 +247,16 @@ public final class MoveVerbs {
         return last;
     }
 
-    /** A later move does not end that, so only the timeout does. */
+    /** A later move does not end that, unless it takes the table back. */
     private static Move followErasure(CommandSession session, ProgressWatcher watch, Move move) {
         if (move.collect() == null) {
             throw ExitCode.REFUSED.because("move " + move.id() + " does not collect, so it erases nothing");
         }
-        return watch.until(
-                session.terminal(), moves(session).get(move.table(), move.id()), Move::erased, MoveText::reading);
+        Move last = watch.until(session.terminal(), moves(session).get(move.table(), move.id()), now -> now.erased() || now.neverErased(), MoveText::reading);
+        if (!last.erased()) {
+            throw ExitCode.FAILED.because("move " + move.id() + " will never be erased: it was undone, or had to keep a marker. Collect again");
+        }
+        return last;
     }
 
     /** A script that goes on to switch the old ring off must not be told "promoted" while a site still reads it. */

@@ -130,6 +130,11 @@ public final class Erasures {
         return metadata.write(OPEN, List.of(job.toRow()));
     }
 
+    /** From before a collecting move's fill until it is erased, or never will be. */
+    public static CompletableFuture<Boolean> isListed(Ports ports, String target) {
+        return MetadataReads.line(ports, OPEN, target).thenApply(Optional::isPresent);
+    }
+
     /** It only begins the work, so that a large table holds up no other. */
     private CompletableFuture<Void> round() {
         return MetadataReads.all(ports.metadata()::poll, OPEN, settings.limits().partitionPageLines())

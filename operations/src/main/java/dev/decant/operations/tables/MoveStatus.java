@@ -15,7 +15,6 @@ import java.util.Optional;
  * @param cancellable whether a cancel or rollback with an idempotency key would be taken
  * @param timeline when each site confirmed each step, by its own clock
  * @param sites those that it waits for, which are all but the retired
- * @param erased whether it collects markers, and no node's files have their keys any more
  */
 public record MoveStatus(
         String table,
@@ -31,7 +30,16 @@ public record MoveStatus(
         Progress progress,
         List<Fact.Confirmed> timeline,
         List<String> sites,
-        boolean erased) {
+        Erasure erasure) {
+    /** How far a move has come with erasing the keys of the markers that it collects. */
+    public enum Erasure {
+        /** It does not collect, was undone, or had to keep a marker. */
+        NEVER,
+        PENDING,
+        /** No node's files have those keys any more. */
+        DONE
+    }
+
     public static final String SUPERSEDED = "superseded";
 
     /**
@@ -43,10 +51,10 @@ public record MoveStatus(
 
     /** This move, waiting for what the other one does. */
     public MoveStatus waitingAs(MoveStatus other) {
-        return with(other.waitingFor, erased);
+        return with(other.waitingFor, erasure);
     }
 
-    MoveStatus with(Optional<String> obstacle, boolean isErased) {
+    MoveStatus with(Optional<String> obstacle, Erasure other) {
         return new MoveStatus(
                 table,
                 order,
@@ -61,7 +69,10 @@ public record MoveStatus(
                 progress,
                 timeline,
                 sites,
-                isErased);
+                other); }
+
+    public boolean erased() {
+        return erasure == Erasure.DONE;
     }
 
     public String id() {

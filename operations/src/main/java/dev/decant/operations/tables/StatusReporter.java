@@ -1,5 +1,6 @@
 package dev.decant.operations.tables;
 
+import dev.decant.mover.groups.Erasures;
 import dev.decant.mover.catalog.CollectionBoard;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints;
@@ -85,16 +86,32 @@ final class StatusReporter {
     }
 
     private CompletableFuture<MoveStatus> withErasure(TableFacts facts, MoveStatus move) {
-        if (!move.order().collects() || !move.step().isAtLeast(Step.PROMOTED)) {
+        if (!move.order().collects() || (!move.superseded() && !move.step().isAtLeast(Step.PROMOTED))) {
             return CompletableFuture.completedFuture(move);
         }
-        return new CollectionBoard(ports.metadata(), move.to().id())
+        // Before the board, as an erasure that ends leaves the list last.
+        return (move.superseded() ? isUndone(facts, move) : CompletableFuture.completedFuture(false))
+                .thenCompose(isUndone -> new CollectionBoard(ports.metadata(), move.to().id())
                 .read()
                 .thenApply(board -> move.with(
                         move.step() == Step.PURGED || board.isErasing()
                                 ? earlierRetention(facts, move).or(() -> board.obstacle(settings.sites()))
                                 : move.waitingFor(),
-                        board.has(CollectionBoard.Stage.ERASED)));
+                        board.has(CollectionBoard.Stage.ERASED)
+                                ? MoveStatus.Erasure.DONE
+                                : isUndone || board.has(CollectionBoard.Stage.KEPT) ? MoveStatus.Erasure.NEVER : MoveStatus.Erasure.PENDING)));
+    }
+
+    /** Whether the table is going back to a copy from before the move, or did so earlier, so that no mover attends to its erasure. */
+    private CompletableFuture<Boolean> isUndone(TableFacts facts, MoveStatus move) {
+        boolean goesBack = facts.incarnationOf(move.order().rank()).stream()
+                .flatMap(it -> it.orders().stream())
+                .filter(it -> it.rank().isAbove(move.order().rank()) && it.reached(Step.MIRRORING))
+                .findFirst()
+                .flatMap(it -> it.order().target())
+                .filter(it -> !it.equals(move.to()) && move.order().rank().isAboveMakerOf(it))
+                .isPresent();
+        return goesBack ? CompletableFuture.completedFuture(true) : Erasures.isListed(ports, move.to().id()).thenApply(is -> !is);
     }
 
     private Optional<String> earlierRetention(TableFacts facts, MoveStatus move) {
@@ -131,8 +148,7 @@ final class StatusReporter {
                 MoveProgress.of(
                         move, passes, settings.sitesOf(move.order().target().orElseThrow())),
                 move.confirmations(),
-                settings.sites(),
-                false);
+                settings.sites(), move.order().collects() ? MoveStatus.Erasure.PENDING : MoveStatus.Erasure.NEVER);
     }
 
     /** The storage that was primary before the order. Empty if the order is no move. */
