@@ -138,7 +138,8 @@ class CommandLineIT {
         decant("doc delete leavers gone --yes").exits(OK);
         decant("move start leavers --collect 0s --dry-run").exits(OK);
         decant("move start leavers --collect 0s --hold --wait").exits(OK);
-        String undone = decant("move status leavers --json").exits(OK).json().get("id").asText();
+        String undone =
+                decant("move status leavers --json").exits(OK).json().get("id").asText();
         decant("move cancel leavers --yes --wait").exits(OK);
         decant("move watch leavers %s --erased --timeout 1m", undone).exits(FAILED);
         decant("move start leavers --collect 0s --retain 0s").exits(OK);

@@ -252,9 +252,14 @@ public final class MoveVerbs {
         if (move.collect() == null) {
             throw ExitCode.REFUSED.because("move " + move.id() + " does not collect, so it erases nothing");
         }
-        Move last = watch.until(session.terminal(), moves(session).get(move.table(), move.id()), now -> now.erased() || now.neverErased(), MoveText::reading);
+        Move last = watch.until(
+                session.terminal(),
+                moves(session).get(move.table(), move.id()),
+                now -> now.erased() || now.neverErased(),
+                MoveText::reading);
         if (!last.erased()) {
-            throw ExitCode.FAILED.because("move " + move.id() + " will never be erased: it was undone, or had to keep a marker. Collect again");
+            throw ExitCode.FAILED.because("move " + move.id()
+                    + " will never be erased: it was undone, or had to keep a marker. Collect again");
         }
         return last;
     }

@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * lack the shard. One that loses it again takes a new term, so the word covers no later loss.
  */
 record AcceptedLosses(Replicas replicas, Settings settings) {
-    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("accepted-losses").keptFor(Duration.ofDays(7));
+    private static final MetadataPartition PARTITION =
+            MetadataPartition.everywhere("accepted-losses").keptFor(Duration.ofDays(7));
 
     /** Whether a fill from that copy could take back a write that some site has acknowledged. */
     boolean isNeededFor(TableIncarnation incarnation, Storage copy) {
@@ -28,18 +29,34 @@ record AcceptedLosses(Replicas replicas, Settings settings) {
     /** For every site, as only one may have the older copy. */
     CompletableFuture<Void> accept(Shard lost) {
         return Async.map(settings.sites(), site -> keysIn(site, lost))
-                .thenCompose(keys -> replicas.store().metadata().write(PARTITION,
-                        keys.stream().flatMap(List::stream).distinct().map(key -> new MetadataRow(key, 1, new byte[0])).toList()));
+                .thenCompose(keys -> replicas.store()
+                        .metadata()
+                        .write(
+                                PARTITION,
+                                keys.stream()
+                                        .flatMap(List::stream)
+                                        .distinct()
+                                        .map(key -> new MetadataRow(key, 1, new byte[0]))
+                                        .toList()));
     }
 
     CompletableFuture<Boolean> isAccepted(Shard lost) {
         return keysIn(settings.site(), lost)
-                .thenCompose(keys -> Async.map(keys, key -> MetadataReads.line((from, limit) -> replicas.store().metadata().read(PARTITION, from, limit), key)))
-                .thenCombine(replicas.group(lost.group()), (words, group) -> words.stream().filter(Optional::isPresent).count() >= group.quorum());
+                .thenCompose(keys -> Async.map(
+                        keys,
+                        key -> MetadataReads.line(
+                                (from, limit) -> replicas.store().metadata().read(PARTITION, from, limit), key)))
+                .thenCombine(
+                        replicas.group(lost.group()),
+                        (words, group) ->
+                                words.stream().filter(Optional::isPresent).count() >= group.quorum());
     }
 
     private CompletableFuture<List<String>> keysIn(String site, Shard shard) {
         return replicas.answering(site, shard)
-                .thenApply(answers -> answers.stream().map(it -> shard.storage() + " " + shard.range().from() + " " + it.voice().term().tie()).toList());
+                .thenApply(answers -> answers.stream()
+                        .map(it -> shard.storage() + " " + shard.range().from() + " "
+                                + it.voice().term().tie())
+                        .toList());
     }
 }

@@ -87,8 +87,11 @@ public final class GroupCapacity implements Capacity {
 
     /** Nothing is left of a group whose sites are all retired. */
     private CompletableFuture<Map<Shard, Long>> sizesOf(long group, List<Shard> shards) {
-        return store.directory().group(group).thenCompose(it -> store.directory().findHost(it, site))
-                .thenCompose(host -> host.isEmpty() ? CompletableFuture.completedFuture(Map.of()) : askSizes(group, shards));
+        return store.directory()
+                .group(group)
+                .thenCompose(it -> store.directory().findHost(it, site))
+                .thenCompose(
+                        host -> host.isEmpty() ? CompletableFuture.completedFuture(Map.of()) : askSizes(group, shards));
     }
 
     private CompletableFuture<Map<Shard, Long>> askSizes(long group, List<Shard> shards) {

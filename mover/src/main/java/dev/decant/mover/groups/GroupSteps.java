@@ -119,10 +119,13 @@ public final class GroupSteps implements StepWork {
 
     @Override
     public CompletableFuture<Void> requireServed(Storage target) {
-        return Copies.forEachShard(target, copies::requireFilled).exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                Async.cause(failure) instanceof Unavailable cause
-                        ? new Unavailable("storage %s to serve, or else a rollback, as the old copy may be the last (%s)".formatted(target, cause.getMessage()))
-                        : failure));
+        return Copies.forEachShard(target, copies::requireFilled)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Async.cause(failure) instanceof Unavailable cause
+                                ? new Unavailable(
+                                        "storage %s to serve, or else a rollback, as the old copy may be the last (%s)"
+                                                .formatted(target, cause.getMessage()))
+                                : failure));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.decant.mover.groups;
 
-import java.util.Comparator;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
@@ -23,6 +22,7 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.TransferCalls;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -219,25 +219,38 @@ public final class LostShards {
     }
 
     /** By the facts of every site, as another may have switched, and so have acknowledged writes that only the lost storage had. */
-    private CompletableFuture<Void> fillAgain(String table, TableIncarnation known, Storage storage, Shard shard, BooleanSupplier wanted) {
+    private CompletableFuture<Void> fillAgain(
+            String table, TableIncarnation known, Storage storage, Shard shard, BooleanSupplier wanted) {
         AcceptedLosses losses = new AcceptedLosses(replicas, settings);
         return catalog.settle(table)
-                .thenApply(facts -> readable(facts).stream().filter(it -> it.number() == known.number()).findFirst().orElse(known))
-                .thenCombine(losses.isAccepted(shard), (incarnation, isAccepted) -> Stream.of(
-                        incarnation.lastSwitchIn(settings.site()).stream().toList(),
-                        live(incarnation),
-                        incarnation.storages(settings.sites()))
-                    .flatMap(List::stream)
-                    .distinct()
-                    .filter(it -> !it.equals(storage) && (isAccepted || !losses.isNeededFor(incarnation, it)))
-                    .sorted(Comparator.comparing(it -> losses.isNeededFor(incarnation, it)))
-                    .toList())
+                .thenApply(facts -> readable(facts).stream()
+                        .filter(it -> it.number() == known.number())
+                        .findFirst()
+                        .orElse(known))
+                .thenCombine(
+                        losses.isAccepted(shard),
+                        (incarnation, isAccepted) -> Stream.of(
+                                        incarnation.lastSwitchIn(settings.site()).stream()
+                                                .toList(),
+                                        live(incarnation),
+                                        incarnation.storages(settings.sites()))
+                                .flatMap(List::stream)
+                                .distinct()
+                                .filter(it ->
+                                        !it.equals(storage) && (isAccepted || !losses.isNeededFor(incarnation, it)))
+                                .sorted(Comparator.comparing(it -> losses.isNeededFor(incarnation, it)))
+                                .toList())
                 .thenCompose(others -> fillFromFirstWhole(others, table, known, storage, shard, wanted));
     }
 
     /** Late carries bring what the rest have. */
     private CompletableFuture<Void> fillFromFirstWhole(
-            List<Storage> others, String table, TableIncarnation incarnation, Storage storage, Shard shard, BooleanSupplier wanted) {
+            List<Storage> others,
+            String table,
+            TableIncarnation incarnation,
+            Storage storage,
+            Shard shard,
+            BooleanSupplier wanted) {
         // Where every site holds the storage, the one that has a whole copy fills its own.
         boolean hasGuests = settings.sitesOf(storage).size() < settings.sites().size();
         return Async.map(others, other -> isWhole(other, shard.range()))

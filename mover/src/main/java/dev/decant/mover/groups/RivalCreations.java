@@ -1,19 +1,19 @@
 package dev.decant.mover.groups;
 
-import dev.decant.protocol.sites.SiteFact;
-import dev.decant.protocol.sites.SiteFacts;
-import dev.decant.protocol.sites.SiteRegistry;
-import dev.decant.protocol.catalog.OrderState;
-import java.util.List;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.sites.SiteFact;
+import dev.decant.protocol.sites.SiteFacts;
+import dev.decant.protocol.sites.SiteRegistry;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -65,7 +65,9 @@ public final class RivalCreations {
      * site. No write of this site can rest on either alone.
      */
     static boolean isUnopened(TableIncarnation incarnation, Storage storage, Settings settings) {
-        List<OrderState> orders = incarnation.orders().stream().filter(it -> it.order().targets(storage)).toList();
+        List<OrderState> orders = incarnation.orders().stream()
+                .filter(it -> it.order().targets(storage))
+                .toList();
         // COPIED stands for the confirmation of every site that counted, should this one have lost its own.
         boolean isCopied = orders.stream().anyMatch(it -> it.reached(Step.COPIED));
         SiteRegistry sites = settings.siteRegistry();
@@ -82,6 +84,8 @@ public final class RivalCreations {
         return !known.hasReached(known.site(), SiteFact.Stage.ADDED)
                 && !order.confirmations().isEmpty()
                 && order.confirmations().stream()
-                        .allMatch(it -> sites.isRetiredHere() ? !it.site().equals(known.site()) : known.retired().contains(it.site()));
+                        .allMatch(it -> sites.isRetiredHere()
+                                ? !it.site().equals(known.site())
+                                : known.retired().contains(it.site()));
     }
 }

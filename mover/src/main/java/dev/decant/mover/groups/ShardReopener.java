@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 public record ShardReopener(Replicas replicas, Settings settings, Catalog catalog) {
     /** Needs every site. It leaves alone what movers can restore in full, and gives the share of the table that it has given up. */
     public CompletableFuture<Double> reopen(String table) {
-        return catalog.settle(table).thenCompose(facts -> {
+        return catalog.settle(table)
+                .thenCompose(facts -> {
                     if (LostShards.readable(facts).isEmpty()) {
                         throw RequestRefused.noTable(table);
                     }
@@ -33,18 +34,23 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
         return liveCopies(incarnation)
                 .thenCompose(live -> Async.map(live, storage -> {
                     double[] share = {0};
-                    return Copies.forEachShard(storage, shard -> giveUp(table, incarnation, shard, storage.equals(live.get(0)))
-                                    .thenAccept(isGivenUp -> share[0] += isGivenUp ? shard.range().fraction() : 0))
+                    return Copies.forEachShard(
+                                    storage,
+                                    shard -> giveUp(table, incarnation, shard, storage.equals(live.get(0)))
+                                            .thenAccept(isGivenUp -> share[0] +=
+                                                    isGivenUp ? shard.range().fraction() : 0))
                             .thenApply(all -> share[0]);
                 }))
                 .thenApply(shares -> shares.stream().reduce(0.0, Math::max));
     }
 
     /** @param mayOpen whether to open the shard if no copy is left. Movers fill the other live storages from that one */
-    private CompletableFuture<Boolean> giveUp(String table, TableIncarnation incarnation, Shard shard, boolean mayOpen) {
+    private CompletableFuture<Boolean> giveUp(
+            String table, TableIncarnation incarnation, Shard shard, boolean mayOpen) {
         AcceptedLosses losses = new AcceptedLosses(replicas, settings);
-        return wholeCopies(incarnation, shard).thenCompose(whole ->
-                whole.stream().anyMatch(it -> it.id().equals(shard.storage()) || !losses.isNeededFor(incarnation, it))
+        return wholeCopies(incarnation, shard)
+                .thenCompose(whole -> whole.stream()
+                                .anyMatch(it -> it.id().equals(shard.storage()) || !losses.isNeededFor(incarnation, it))
                         ? CompletableFuture.completedFuture(false)
                         : losses.accept(shard)
                                 .thenCompose(accepted -> whole.isEmpty() && mayOpen ? open(table, shard) : Async.done())
@@ -55,29 +61,39 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
     private CompletableFuture<List<Storage>> liveCopies(TableIncarnation incarnation) {
         List<Storage> copies = Stream.concat(
                         incarnation.lastSwitchIn(settings.site()).stream(),
-                        Stream.concat(Stream.of(settings.site()), settings.sites().stream()).flatMap(site -> Copies.live(incarnation, site).stream()))
+                        Stream.concat(Stream.of(settings.site()), settings.sites().stream())
+                                .flatMap(site -> Copies.live(incarnation, site).stream()))
                 .distinct()
                 .toList();
         return Async.map(copies, replicas::isGone)
-                .thenApply(gone -> copies.stream().filter(it -> !gone.get(copies.indexOf(it))).toList());
+                .thenApply(gone -> copies.stream()
+                        .filter(it -> !gone.get(copies.indexOf(it)))
+                        .toList());
     }
 
     /** Those of which some site has all of these hashes. */
     private CompletableFuture<List<Storage>> wholeCopies(TableIncarnation incarnation, Shard lost) {
         List<Storage> copies = incarnation.storages(settings.sites());
         return Async.map(copies, copy -> isWholeSomewhere(incarnation, copy, lost))
-                .thenApply(whole -> copies.stream().filter(it -> whole.get(copies.indexOf(it))).toList());
+                .thenApply(whole -> copies.stream()
+                        .filter(it -> whole.get(copies.indexOf(it)))
+                        .toList());
     }
 
     /** No mover can restore anything from a copy whose sites are all retired. */
     private CompletableFuture<Boolean> isWholeSomewhere(TableIncarnation incarnation, Storage copy, Shard lost) {
-        boolean mayBeSealed = incarnation.orders().stream().anyMatch(it -> it.reached(Step.PURGED) && it.order().retires(copy));
+        boolean mayBeSealed = incarnation.orders().stream()
+                .anyMatch(it -> it.reached(Step.PURGED) && it.order().retires(copy));
         return replicas.isGone(copy)
                 .thenCompose(isGone -> Async.map(
                         isGone ? List.<String>of() : settings.sites(),
-                        site -> Async.map(Copies.shardsWithin(copy, lost.range()), shard -> mayBeSealed
-                                ? replicas.marks().ofFilled(site, shard).handle((quorum, failure) -> failure == null)
-                                : replicas.holderIn(site, shard).thenApply(Optional::isPresent))
+                        site -> Async.map(
+                                        Copies.shardsWithin(copy, lost.range()),
+                                        shard -> mayBeSealed
+                                                ? replicas.marks()
+                                                        .ofFilled(site, shard)
+                                                        .handle((quorum, failure) -> failure == null)
+                                                : replicas.holderIn(site, shard).thenApply(Optional::isPresent))
                                 .thenApply(shards -> !shards.contains(false))))
                 .thenApply(sites -> sites.contains(true));
     }
@@ -86,6 +102,7 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
         TransferCalls.Open open = new TransferCalls.Open(shard, table);
         return replicas.answering(settings.site(), shard)
                 .thenCompose(answers -> Async.map(
-                        answers, it -> replicas.errands().run(it.from(), TransferCalls.REOPEN, open, () -> true))).thenAccept(opened -> {});
+                        answers, it -> replicas.errands().run(it.from(), TransferCalls.REOPEN, open, () -> true)))
+                .thenAccept(opened -> {});
     }
 }

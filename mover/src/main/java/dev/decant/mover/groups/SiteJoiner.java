@@ -1,7 +1,5 @@
 package dev.decant.mover.groups;
 
-import dev.decant.protocol.sites.SiteFacts;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.Safeguard;
@@ -11,9 +9,11 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.sites.SiteFact;
+import dev.decant.protocol.sites.SiteFacts;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
@@ -104,7 +104,11 @@ public final class SiteJoiner {
     private CompletableFuture<Void> introduceOthers() {
         SiteFacts known = sites.facts();
         return Async.forEach(
-                known.all().stream().filter(it -> !isJoining() && known.isJoining(it) && !known.leaving().contains(it)).toList(),
+                known.all().stream()
+                        .filter(it -> !isJoining()
+                                && known.isJoining(it)
+                                && !known.leaving().contains(it))
+                        .toList(),
                 1,
                 new SiteAdder(replicas.store())::introduce);
     }
@@ -126,7 +130,7 @@ public final class SiteJoiner {
                 .thenCompose(all -> beCounted())
                 .thenCompose(counted -> catchUp())
                 .thenRun(this::requireNoRetirement)
-.thenCompose(caughtUp -> sites.announce(settings.site(), SiteFact.Stage.ACTIVE))
+                .thenCompose(caughtUp -> sites.announce(settings.site(), SiteFact.Stage.ACTIVE))
                 .whenComplete((joined, failure) -> {
                     if (failure != null) {
                         ports.events()

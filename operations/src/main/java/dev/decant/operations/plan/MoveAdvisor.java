@@ -1,6 +1,5 @@
 package dev.decant.operations.plan;
 
-import java.util.stream.Collectors;
 import static java.util.Comparator.comparingDouble;
 
 import dev.decant.mover.capacity.DiskBudget;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Turns a survey into one proposal. It leaves moving tables alone, and proposes nothing that would overfill a ring. */
 public final class MoveAdvisor {
@@ -50,7 +50,8 @@ public final class MoveAdvisor {
     public PlanProposal rebalance() {
         for (List<String> peers : survey.placements().stream()
                 .filter(it -> !it.closed())
-                .map(one -> open(one::isLike)).filter(it -> !it.isEmpty())
+                .map(one -> open(one::isLike))
+                .filter(it -> !it.isEmpty())
                 .distinct()
                 .toList()) {
             if (peers.size() == 1) {
@@ -158,9 +159,12 @@ public final class MoveAdvisor {
     }
 
     private List<Table> largestFirst(Predicate<Table> wanted) {
-        Map<Boolean, List<Table>> byLoss = survey.largestFirst().stream().filter(wanted)
-                .collect(Collectors.groupingBy(it -> survey.lost().contains(it.primary().placement())));
-        byLoss.getOrDefault(true, List.of()).forEach(it -> proposal.note(it.name() + " is left out: all of its sites are retired"));
+        Map<Boolean, List<Table>> byLoss = survey.largestFirst().stream()
+                .filter(wanted)
+                .collect(Collectors.groupingBy(
+                        it -> survey.lost().contains(it.primary().placement())));
+        byLoss.getOrDefault(true, List.of())
+                .forEach(it -> proposal.note(it.name() + " is left out: all of its sites are retired"));
         return byLoss.getOrDefault(false, List.of());
     }
 
@@ -217,7 +221,8 @@ public final class MoveAdvisor {
 
     private List<String> open(Predicate<Placement> wanted) {
         return survey.placements().stream()
-                .filter(placement -> !placement.closed() && !survey.lost().contains(placement.name()) && wanted.test(placement))
+                .filter(placement ->
+                        !placement.closed() && !survey.lost().contains(placement.name()) && wanted.test(placement))
                 .map(Placement::name)
                 .toList();
     }

@@ -24,7 +24,8 @@ public record TableSurvey(
         List<Placement> placements,
         Map<String, Disk> disks,
         Map<String, Integer> storages,
-        Map<String, Seating> seatings, List<String> lost) {
+        Map<String, Seating> seatings,
+        List<String> lost) {
 
     /** @param movingTo the target of its move, if it has one that is not yet promoted */
     public record Table(

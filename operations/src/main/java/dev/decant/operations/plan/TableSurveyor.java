@@ -170,12 +170,15 @@ public final class TableSurveyor {
                 .thenCombine(used, (bytes, readings) -> measured(found.tables, bytes, readings))
                 .thenCompose(tables -> seatings.thenCombine(
                         disks,
-                        (seated, known) ->
-                                new TableSurvey(tables, settings.placements().all(), known, found.storages, seated, lostPlacements())));
+                        (seated, known) -> new TableSurvey(
+                                tables, settings.placements().all(), known, found.storages, seated, lostPlacements())));
     }
 
     private List<String> lostPlacements() {
-        return settings.placements().all().stream().filter(it -> settings.sites().stream().noneMatch(it::isIn)).map(Placement::name).toList();
+        return settings.placements().all().stream()
+                .filter(it -> settings.sites().stream().noneMatch(it::isIn))
+                .map(Placement::name)
+                .toList();
     }
 
     /** Clients have the loop between two pages of summaries. */

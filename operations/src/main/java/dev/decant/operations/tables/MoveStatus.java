@@ -69,7 +69,8 @@ public record MoveStatus(
                 progress,
                 timeline,
                 sites,
-                other); }
+                other);
+    }
 
     public boolean erased() {
         return erasure == Erasure.DONE;

@@ -1,10 +1,10 @@
 package dev.decant.operations.tables;
 
-import dev.decant.mover.groups.Erasures;
 import dev.decant.mover.catalog.CollectionBoard;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints;
 import dev.decant.mover.copy.Checkpoints.Prefill;
+import dev.decant.mover.groups.Erasures;
 import dev.decant.mover.schedule.WaitReasons;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
@@ -91,15 +91,18 @@ final class StatusReporter {
         }
         // Before the board, as an erasure that ends leaves the list last.
         return (move.superseded() ? isUndone(facts, move) : CompletableFuture.completedFuture(false))
-                .thenCompose(isUndone -> new CollectionBoard(ports.metadata(), move.to().id())
-                .read()
-                .thenApply(board -> move.with(
-                        move.step() == Step.PURGED || board.isErasing()
-                                ? earlierRetention(facts, move).or(() -> board.obstacle(settings.sites()))
-                                : move.waitingFor(),
-                        board.has(CollectionBoard.Stage.ERASED)
-                                ? MoveStatus.Erasure.DONE
-                                : isUndone || board.has(CollectionBoard.Stage.KEPT) ? MoveStatus.Erasure.NEVER : MoveStatus.Erasure.PENDING)));
+                .thenCompose(isUndone -> new CollectionBoard(
+                                ports.metadata(), move.to().id())
+                        .read()
+                        .thenApply(board -> move.with(
+                                move.step() == Step.PURGED || board.isErasing()
+                                        ? earlierRetention(facts, move).or(() -> board.obstacle(settings.sites()))
+                                        : move.waitingFor(),
+                                board.has(CollectionBoard.Stage.ERASED)
+                                        ? MoveStatus.Erasure.DONE
+                                        : isUndone || board.has(CollectionBoard.Stage.KEPT)
+                                                ? MoveStatus.Erasure.NEVER
+                                                : MoveStatus.Erasure.PENDING)));
     }
 
     /** Whether the table is going back to a copy from before the move, or did so earlier, so that no mover attends to its erasure. */
@@ -111,7 +114,9 @@ final class StatusReporter {
                 .flatMap(it -> it.order().target())
                 .filter(it -> !it.equals(move.to()) && move.order().rank().isAboveMakerOf(it))
                 .isPresent();
-        return goesBack ? CompletableFuture.completedFuture(true) : Erasures.isListed(ports, move.to().id()).thenApply(is -> !is);
+        return goesBack
+                ? CompletableFuture.completedFuture(true)
+                : Erasures.isListed(ports, move.to().id()).thenApply(is -> !is);
     }
 
     private Optional<String> earlierRetention(TableFacts facts, MoveStatus move) {
@@ -148,7 +153,8 @@ final class StatusReporter {
                 MoveProgress.of(
                         move, passes, settings.sitesOf(move.order().target().orElseThrow())),
                 move.confirmations(),
-                settings.sites(), move.order().collects() ? MoveStatus.Erasure.PENDING : MoveStatus.Erasure.NEVER);
+                settings.sites(),
+                move.order().collects() ? MoveStatus.Erasure.PENDING : MoveStatus.Erasure.NEVER);
     }
 
     /** The storage that was primary before the order. Empty if the order is no move. */

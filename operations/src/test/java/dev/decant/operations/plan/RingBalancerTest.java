@@ -132,7 +132,8 @@ class RingBalancerTest {
                 List.of(new Placement("hot", false, false)),
                 Map.of(),
                 Map.of(),
-                Map.of("hot", new Seating(groups, true)), List.of());
+                Map.of("hot", new Seating(groups, true)),
+                List.of());
         MovePlan plan = MovePlan.parse(new MoveAdvisor(survey).rebalance().toText("b", Duration.ZERO));
         assertThat(plan.problems()).isEmpty();
         plan.moves()

@@ -6,7 +6,6 @@ import dev.decant.protocol.port.SiteFence;
 import dev.decant.protocol.sites.SiteFact.Stage;
 import dev.decant.protocol.support.Async;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -1,15 +1,15 @@
 package dev.decant.sim.batch;
 
-import dev.decant.operations.plan.MoveAdvisor;
-import dev.decant.mover.config.Placement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Placement;
 import dev.decant.mover.groups.GroupCapacity;
 import dev.decant.mover.nodes.Seatings;
+import dev.decant.operations.plan.MoveAdvisor;
 import dev.decant.operations.plan.TableSurvey;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
@@ -119,9 +119,13 @@ class SurveyTest {
         ask(0, role -> role.sites().retire(List.of("west")).thenApply(ordered -> true));
         world.runFor(ofMinutes(1));
 
-        assertThat(ask(0, role -> role.plans().propose("rebalance", MoveAdvisor::rebalance)).moves()).isZero();
-        assertThat(ask(0, role -> role.plans().propose("archive", it -> it.archive(Duration.ZERO, Optional.of("cold")))).plan())
-                .contains("lost is left out: all of its sites are retired").containsPattern("healthy +placement=cold");
+        assertThat(ask(0, role -> role.plans().propose("rebalance", MoveAdvisor::rebalance))
+                        .moves())
+                .isZero();
+        assertThat(ask(0, role -> role.plans().propose("archive", it -> it.archive(Duration.ZERO, Optional.of("cold"))))
+                        .plan())
+                .contains("lost is left out: all of its sites are retired")
+                .containsPattern("healthy +placement=cold");
         assertThat(bytesOf("lost")).isZero();
     }
 

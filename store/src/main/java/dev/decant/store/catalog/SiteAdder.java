@@ -1,7 +1,5 @@
 package dev.decant.store.catalog;
 
-import dev.decant.store.format.Holder;
-import dev.decant.store.call.Peers;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -10,8 +8,10 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
+import dev.decant.store.call.Peers;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
@@ -165,17 +165,21 @@ public record SiteAdder(StoreClient store) {
 
     /** Gives the charter to a new site's catalog nodes, which are seeds of the rest. Their own seeds may all have been removed. */
     public CompletableFuture<Void> introduce(String site) {
-        return store.charters().get().thenCompose(charter -> Async.forEach(
-                charter.has(site) ? charter.catalog(Group.CATALOG).candidatesIn(site) : List.<Holder>of(),
-                CALLS_AT_ONCE,
-                holder -> Async.bestEffort(introduce(holder.node(), charter))));
+        return store.charters()
+                .get()
+                .thenCompose(charter -> Async.forEach(
+                        charter.has(site) ? charter.catalog(Group.CATALOG).candidatesIn(site) : List.<Holder>of(),
+                        CALLS_AT_ONCE,
+                        holder -> Async.bestEffort(introduce(holder.node(), charter))));
     }
 
     private CompletableFuture<?> introduce(NodeRef node, Charter charter) {
         Peers peers = store.quorums().peers();
         return peers.call(node, NodeCalls.GREET, Call.NOTHING, store.limits().callTimeout())
-                .thenCompose(greeting -> greeting.charter().isEmpty() && greeting.node().name().equals(node.name())
-                        ? peers.call(node, NodeCalls.FOUND, charter, store.limits().callTimeout())
+                .thenCompose(greeting -> greeting.charter().isEmpty()
+                                && greeting.node().name().equals(node.name())
+                        ? peers.call(
+                                node, NodeCalls.FOUND, charter, store.limits().callTimeout())
                         : CompletableFuture.completedFuture(Call.NOTHING));
     }
 
