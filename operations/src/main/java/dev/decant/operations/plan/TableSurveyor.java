@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.catalog.TableSummary;
+import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
