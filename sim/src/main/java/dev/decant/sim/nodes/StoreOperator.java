@@ -78,6 +78,10 @@ public final class StoreOperator {
                 provideSpares(trio);
                 waiting.add(trio.site());
             }
+            if (trio.isBroken() && hasDeadNodeElsewhere(trio)) {
+                trio.members()
+                        .forEach(it -> it.node().machine().accept(it.node().node()::goOn));
+            }
             // A node never sets aside what may be the only copy.
             trio.members().stream()
                     .filter(it -> trio.seats() == 1 && it.folder().isDamaged && it.folder().opening == null)
@@ -90,6 +94,13 @@ public final class StoreOperator {
         store.nodes().stream()
                 .filter(node -> store.isFenced(node.site()))
                 .forEach(node -> node.machine().accept(node.node()::goOn));
+    }
+
+    private boolean hasDeadNodeElsewhere(Trio trio) {
+        return store.trios().all().stream()
+                .filter(it -> it.group() == trio.group() && it.site() != trio.site())
+                .anyMatch(other ->
+                        other.members().stream().anyMatch(it -> it.node().isDead() && !other.isSuperseded(it)));
     }
 
     /** In a retired site only the catalog can change machines, as that needs no mover. */

@@ -67,6 +67,7 @@ final class NodeCommands {
                 case "rot" -> node.drive().folders().forEach(it -> it.rot(true));
                 case "shred" -> node.drive().folders().forEach(it -> it.damage(true));
                 case "rot-with-errors" -> node.drive().folders().forEach(it -> it.rot(true, () -> false, 3));
+                case "go-on" -> node.machine().accept(node.node()::goOn);
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);
                 case "crowd" -> node.drive().setCrowded(true);

@@ -28,7 +28,7 @@ public final class NodeCalls {
     public static final Call<Nothing, Report> REPORT =
             new Call<>(83, "report", Callee.NODE, Lane.CLIENT, Nothing.class, Report.class);
 
-    /** An operator's word that no disk of the node's site was put back, so that the joins under way do without the other sites' silent nodes. */
+    /** An operator's word that the joins under way shall do without the other sites' silent nodes. */
     public static final Call<Nothing, Nothing> GO_ON =
             new Call<>(84, "go-on", Callee.NODE, Lane.CLIENT, Nothing.class, Nothing.class);
 

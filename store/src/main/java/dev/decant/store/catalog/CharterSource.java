@@ -22,6 +22,7 @@ public final class CharterSource {
     private @Nullable CompletableFuture<Charter> asking;
     private Consumer<Charter> listener = charter -> {};
     private boolean isOutside;
+    private boolean wasOutside;
 
     CharterSource(Network network, StoreAccess access, Duration timeout) {
         this.access = access;
@@ -40,6 +41,11 @@ public final class CharterSource {
     /** Whether it has found its cluster, and that has yet to add its site. */
     public boolean isOutside() {
         return isOutside;
+    }
+
+    /** Whether this process has run since before its site was added. */
+    public boolean wasOutside() {
+        return wasOutside;
     }
 
     /** By a fence, or by the configuration. That is never passed on, so a mistake in it can be undone. */
@@ -88,6 +94,7 @@ public final class CharterSource {
         }
         isOutside = known.isEmpty() && !charter.has(access.site());
         if (isOutside) {
+            wasOutside = true;
             throw new Unavailable("the cluster has no site %s, only %s: run decant site add"
                     .formatted(access.site(), String.join(", ", charter.sites())));
         }

@@ -134,6 +134,11 @@ final class HostedReplica implements Roster {
     }
 
     @Override
+    public boolean isFirstRunEver() {
+        return (hasSeenFounding.getAsBoolean() || store.charters().wasOutside()) && !replica.hasRunBefore();
+    }
+
+    @Override
     public Duration shutAfterDoubt() {
         Duration longest = store.access().lease();
         boolean mayHaveForgotten = !hasSeenFounding.getAsBoolean() || replica.hasRunBefore();

@@ -201,15 +201,23 @@ final class Commit {
         if (term.isAfter(terms.known().get(seat))) {
             List<Term> known = new ArrayList<>(terms.known());
             known.set(seat, term);
-            terms = new Layout.Terms(terms.own(), List.copyOf(known), terms.log());
+            terms = new Layout.Terms(terms.own(), List.copyOf(known), terms.log(), terms.signs());
         }
     }
 
     /** Goes above every term of its own rank that it has heard of. */
-    void takeTerm(ReplicaId self, long tie, long log) {
+    void takeTerm(ReplicaId self, long tie, long log, LossSigns signs) {
         Term own = new Term(self.rank(), terms.known().get(self.seat()).start() + 1, tie);
-        terms = new Layout.Terms(own, terms.known(), log);
+        terms = new Layout.Terms(
+                own,
+                terms.known(),
+                log,
+                Optional.of(terms.signs().map(signs::and).orElse(signs)));
         learn(self.seat(), own);
+    }
+
+    void dropLossSigns() {
+        terms = new Layout.Terms(terms.own(), terms.known(), terms.log(), Optional.empty());
     }
 
     /** It keeps no key of a sealed shard, which may have to be erased. */

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One attempt of a replica that may have forgotten something to get back all that it ever acknowledged.
@@ -35,6 +36,10 @@ final class Join {
     private final Supplier<Voice> voice;
     private final ReplicaId self;
     private final List<Answer<?>> answers = new ArrayList<>();
+
+    /** Of the other admitted holders that it has met. */
+    private final List<LossSigns> signs = new ArrayList<>();
+
     private final List<ShardRecord> missed = new ArrayList<>();
     private Supplier<String> waitingFor = () -> "";
     private final Meetings meetings;
@@ -55,14 +60,19 @@ final class Join {
         return waitingFor.get();
     }
 
-    /** Gives the term in which the replica may vote. */
-    CompletableFuture<Term> run() {
+    /**
+     * Gives the term in which the replica may vote.
+     *
+     * @param hasVoted whether this run has, and so has forgotten no lease since
+     */
+    CompletableFuture<Term> run(boolean hasVoted) {
 
         Group view = core.roster().group();
         return chooseNeighbours(view)
                 .thenCompose(neighbours -> meetAllOrTakeOver(view, neighbours))
                 .thenAccept(all -> all.forEach(met -> {
                     answers.add(met.answer());
+                    noteSigns(met);
                     missed.addAll(met.fills());
                 }))
                 .thenCompose(met -> recordMissedShards())
@@ -72,7 +82,7 @@ final class Join {
                         core.context().isAdmitted(view) && !core.roster().owesAdmission()
                                 ? Async.done()
                                 : core.roster().admit())
-                .thenCompose(admitted -> stayShut())
+                .thenCompose(admitted -> hasVoted ? Async.done() : stayShut())
                 .thenApply(open -> {
                     meetings.requireLatestTerm();
                     fills.copyWhileVoting(missed);
@@ -234,11 +244,55 @@ final class Join {
         if (!core.context().isAdmitted(now)) {
             predecessors.add(now.admitted(self.site(), self.seat()));
         }
-        return Async.forEach(predecessors, 1, it -> meetings.meet(it).thenCompose(meetings::copyFillsOf));
+        return Async.forEach(
+                predecessors,
+                1,
+                it -> meetings.meet(it).thenApply(this::noteSigns).thenCompose(meetings::copyFillsOf));
     }
 
+    private Met noteSigns(Met met) {
+        if (met.answer().from().admitted()) {
+            met.answer().body().signs().ifPresent(signs::add);
+        }
+        return met;
+    }
+
+    /** What two replicas of each site have may be what shows the loss. */
     private CompletableFuture<Void> coverOtherSites() {
-        OtherSites sites = new OtherSites(core, links, follower);
+        OtherSites voters = new OtherSites(core, links, follower, OtherSites.Need.TWO_VOTERS);
+        return cover(voters)
+                .thenCompose(covered ->
+                        haveTwoDisksLostRows() ? isInUse(voters.heard()) : CompletableFuture.completedFuture(false))
+                .thenCompose(mayLack -> mayLack
+                        ? cover(new OtherSites(core, links, follower, OtherSites.Need.EVERY_REPLICA))
+                        : Async.done());
+    }
+
+    /** The disks of a new group are empty too. */
+    private CompletableFuture<Boolean> isInUse(List<Answer<?>> elsewhere) {
+        ReplicaState state = core.state();
+        if (!state.vector().isEmpty() || Group.isCatalog(state.group())) {
+            return CompletableFuture.completedFuture(!state.vector().isEmpty());
+        }
+        return Async.map(elsewhere, fills::lacking)
+                .thenApply(all -> state.shardCount() > 0 || all.stream().anyMatch(it -> !it.isEmpty()));
+    }
+
+    private boolean haveTwoDisksLostRows() {
+        ReplicaState state = core.state();
+        Stream<LossSigns> own =
+                state
+                        .terms()
+                        .signs()
+                        .filter(it -> core.context().isAdmitted(core.roster().group()))
+                        .stream();
+        return Stream.concat(own, signs.stream())
+                        .filter(it -> it.showLoss(state.vector()))
+                        .count()
+                >= 2;
+    }
+
+    private CompletableFuture<Void> cover(OtherSites sites) {
         waitingFor = sites::waitingFor;
         CompletableFuture<Void> covered = sites.cover();
         if (core.roster().group().seats() == Group.FULL_SEATS) {

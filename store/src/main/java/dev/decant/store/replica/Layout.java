@@ -82,8 +82,13 @@ final class Layout {
     record Terms(
             @Tag(1) Term own,
             @Tag(2) List<Term> known,
-            @Tag(3) long log) {
+            @Tag(3) long log,
+            @Tag(64) Optional<LossSigns> signs) {
         static final Terms NONE = new Terms(Term.NONE, Collections.nCopies(Group.FULL_SEATS, Term.NONE), 0);
+
+        Terms(Term own, List<Term> known, long log) {
+            this(own, known, log, Optional.empty());
+        }
     }
 
     /**

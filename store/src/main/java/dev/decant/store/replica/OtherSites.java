@@ -21,6 +21,20 @@ import java.util.stream.IntStream;
  * site it covers two replicas that vote, or else all: one that does not vote may have forgotten it too.
  */
 final class OtherSites {
+    enum Need {
+        /** As after a loss of power, which must not wait for a dead node. */
+        TWO_VOTERS("another replica of its site may have lost writes too, so it must first hear from "),
+        /** Any one of them may have the last copy of a write that this site has acknowledged. */
+        EVERY_REPLICA("two disks of its site have lost rows, so it must first hear from every replica in ");
+
+        private final String reason;
+
+        Need(String reason) {
+            this.reason = reason;
+        }
+    }
+
+    private final Need need;
     private final Core core;
     private final Links links;
     private final Follower follower;
@@ -28,9 +42,12 @@ final class OtherSites {
     /** The sites that are not covered yet, each with its last failure. */
     private final Map<String, String> missing = new TreeMap<>();
 
+    private final Map<String, Answer<?>> lastHeard = new TreeMap<>();
+
     private boolean isGoingOn;
 
-    OtherSites(Core core, Links links, Follower follower) {
+    OtherSites(Core core, Links links, Follower follower, Need need) {
+        this.need = need;
         this.core = core;
         this.links = links;
         this.follower = follower;
@@ -44,11 +61,16 @@ final class OtherSites {
         return covered;
     }
 
+    /** One replica of each site that has answered. */
+    List<Answer<?>> heard() {
+        return List.copyOf(lastHeard.values());
+    }
+
     String waitingFor() {
         if (covered.isDone()) {
             return "";
         }
-        return "another replica of its site may have lost writes too, so it must first hear from "
+        return need.reason
                 + missing.entrySet().stream()
                         .map(it -> it.getKey() + it.getValue())
                         .collect(Collectors.joining(", "));
@@ -114,6 +136,7 @@ final class OtherSites {
     }
 
     private CompletableFuture<Void> cover(Answer<Position> mark) {
+        lastHeard.put(mark.from().site(), mark);
         return core.state().vector().covers(mark.body().vector())
                 ? Async.done()
                 : follower.catchUp(mark.from()).thenAccept(answer -> Links.requireSameRun(mark, answer));
@@ -126,7 +149,7 @@ final class OtherSites {
                 admittedIn(site),
                 holder -> links.call(holder, PeerCalls.PING, Call.NOTHING).thenApply(answer -> {
                     heard.stream()
-                            .filter(it -> areEnough(it.voice(), answer.voice()))
+                            .filter(it -> need == Need.TWO_VOTERS && areEnough(it.voice(), answer.voice()))
                             .findFirst()
                             .ifPresent(it -> enough.complete(List.of(it, answer)));
                     heard.add(answer);

@@ -151,8 +151,12 @@ final class PeerCalls {
     /**
      * @param terms the latest of each seat. Unlike a voice, they tell of a successor in the replica's own
      * @param replaced the term that the announced one has replaced, if this run of the replica voted until then
+     * @param signs of its own disk, while it does not vote
      */
-    record Known(@Tag(1) List<Term> terms, @Tag(64) Optional<Term> replaced) {}
+    record Known(
+            @Tag(1) List<Term> terms,
+            @Tag(64) Optional<Term> replaced,
+            @Tag(65) Optional<LossSigns> signs) {}
 
     /** @param buckets of the caller's {@link FillDigest}. Shards in buckets that agree are left out */
     record AskFills(@Tag(1) List<Long> buckets, @Tag(2) Optional<Shard> from) {}

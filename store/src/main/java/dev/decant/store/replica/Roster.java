@@ -28,7 +28,7 @@ public interface Roster {
      */
     boolean hears(String site);
 
-    /** Whether an operator has said, during this join, that no disk of this site was put back. It then needs no other site. */
+    /** Whether an operator has said, during this join, that it shall do without the silent replicas of other sites. */
     boolean isToldToGoOn();
 
     /**
@@ -37,6 +37,11 @@ public interface Roster {
      * run that it has ever had.
      */
     Duration shutAfterDoubt();
+
+    /** Whether the replica is known to have had no run before this one, so that its empty disk has lost nothing. */
+    default boolean isFirstRunEver() {
+        return false;
+    }
 
     /** Whether an operator has removed its node. It then votes no more, but still answers its neighbours. */
     default boolean isRemoved() {

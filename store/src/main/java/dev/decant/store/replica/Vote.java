@@ -74,7 +74,8 @@ final class Vote {
         return new PeerCalls.Known(
                 lastKnown,
                 Optional.ofNullable(replaced.get(announce.seat()))
-                        .filter(it -> lastKnown.get(announce.seat()).equals(announce.term())));
+                        .filter(it -> lastKnown.get(announce.seat()).equals(announce.term())),
+                core.state().terms().signs().filter(it -> !isVoting()));
     }
 
     /** Done once the replica has a term in which it may answer. */
@@ -89,13 +90,21 @@ final class Vote {
         }
         // A disk that was put back would otherwise give the positions of entries that it has lost to other rows.
         boolean keepsLog = terms.log() != 0 && !Safeguard.NEW_LOG_AT_JOIN.holds();
-        return takeTerm(keepsLog ? terms.log() : core.loop().random().nextLong(1, Long.MAX_VALUE));
+        return takeTerm(keepsLog ? terms.log() : core.loop().random().nextLong(1, Long.MAX_VALUE), signsAtOpening());
     }
 
-    private CompletableFuture<Void> takeTerm(long log) {
+    private LossSigns signsAtOpening() {
+        Layout.Terms terms = core.state().terms();
+        if (!terms.own().equals(Term.NONE)) {
+            return LossSigns.ofEndedLog(terms.log(), core.state().vector());
+        }
+        return core.self().id().rank() == 0 && core.roster().isFirstRunEver() ? LossSigns.NONE : LossSigns.CERTAIN;
+    }
+
+    private CompletableFuture<Void> takeTerm(long log, LossSigns signs) {
         core.disk().vouch(NOT_VOTING);
         long tie = core.loop().random().nextLong(Long.MAX_VALUE);
-        return core.queue().submit(commit -> commit.takeTerm(core.self().id(), tie, log));
+        return core.queue().submit(commit -> commit.takeTerm(core.self().id(), tie, log, signs));
     }
 
     private void vote(Term term) {
@@ -103,6 +112,9 @@ final class Vote {
         noteTerms();
         core.disk().vouch(Tagged.encode(new Note(term, true)));
         joinedIn = term;
+        if (core.state().terms().signs().isPresent()) {
+            core.bestEffort(core.queue().submit(Commit::dropLossSigns));
+        }
     }
 
     void serve(Handlers handlers) {
@@ -212,7 +224,7 @@ final class Vote {
                 .thenCompose(ready -> {
                     Join attempt = joins.get();
                     join = attempt;
-                    return attempt.run();
+                    return attempt.run(!joinedIn.equals(Term.NONE));
                 })
                 .thenAccept(this::vote)
                 .handle((voted, failure) -> {
@@ -245,6 +257,6 @@ final class Vote {
             return Async.done();
         }
         core.record(Event.TERM_RAISED, "");
-        return takeTerm(terms.log());
+        return takeTerm(terms.log(), LossSigns.CERTAIN);
     }
 }

@@ -28,6 +28,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoiningTest {
     private final TestGroup group = new TestGroup(1, 2, 3, StoreLimits.STANDARD);
@@ -152,6 +154,56 @@ class JoiningTest {
         assertThat(a.has(SHARD, row)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoDisksThatLostRowsWaitForEveryReplicaElsewhere(boolean areOld) {
+        var oldA = a.disk.copy();
+        var oldB = b.disk.copy();
+        Row seen = group.row("seen", 5);
+        loop.await(group.write("site0", List.of(seen)));
+        loop.pass(ofSeconds(5));
+        Node holder = group.node(3);
+        List<Node> others = List.of(c, group.node(4), group.node(5));
+        others.forEach(Node::kill);
+        Row row = group.row("k", 5);
+        loop.await(group.write("site0", List.of(row)));
+        group.awaitEverywhere(row, ofSeconds(20));
+        holder.kill();
+        List.of(a, b).forEach(Node::loseDisk);
+        if (areOld) {
+            a.disk.columns = oldA;
+            b.disk.columns = oldB;
+        }
+        others.forEach(Node::start);
+
+        for (int starts = 0; starts < 2; starts++) {
+            List.of(a, b).forEach(Node::losePower);
+            List.of(a, b).forEach(Node::start);
+            loop.pass(ofMinutes(1));
+            assertThat(List.of(a, b))
+                    .allSatisfy(it -> assertThat(it.replica.waitingFor()).contains("two disks", "site1", "n3"));
+        }
+        holder.start();
+        group.awaitVotes(ofSeconds(10));
+        assertThat(a.has(SHARD, row) && b.has(SHARD, row)).isTrue();
+    }
+
+    @Test
+    void aPlainLossOfPowerWaitsForNoDeadNodeElsewhereEvenAfterAnEarlierLossOfDisks() {
+        loop.await(group.write("site0", group.rows("k", 5, 5)));
+        group.node(3).kill();
+        List.of(a, b).forEach(Node::loseDisk);
+        List.of(a, b).forEach(Node::start);
+        List.of(a, b).forEach(it -> it.goesOn = true);
+        loop.until(() -> a.votes() && b.votes(), ofSeconds(10));
+        List.of(a, b).forEach(it -> it.goesOn = false);
+        loop.await(group.write("site0", group.rows("later", 5, 5)));
+
+        List.of(a, b, c).forEach(Node::losePower);
+        List.of(a, b, c).forEach(Node::start);
+        loop.until(() -> a.votes() && b.votes() && c.votes(), ofSeconds(3));
+    }
+
     @Test
     void anOperatorsWordForOneOfThemLetsBothGoOnAfterTheLease() {
         group.isCut = true;
@@ -164,6 +216,18 @@ class JoiningTest {
         assertThat(a.replica.waitingFor()).contains("lease");
         assertThat(b.votes()).isFalse();
         group.awaitVotes(ofSeconds(5));
+    }
+
+    @Test
+    void aLateAnnouncementOfAnEarlierRunDoesNotShutAVoterForALease() {
+        TestGroup pair = new TestGroup(1, 1, 2, StoreLimits.STANDARD);
+        Node voter = pair.node(0);
+        voter.shut = ofSeconds(12);
+        Term late = new Term(0, 9, 1);
+
+        pair.node(1).ask(PeerCalls.ANNOUNCE, new PeerCalls.Announce(0, late));
+
+        pair.loop.until(() -> voter.votes() && voter.run().voice().term().isAfter(late), ofSeconds(5));
     }
 
     @Test

@@ -1,0 +1,29 @@
+package dev.decant.store.replica;
+
+import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Tag;
+
+/**
+ * What tells a disk that has lost rows from one that has only lost its power. A replica keeps it from the start of a join until it
+ * votes, as catching up covers the traces.
+ *
+ * @param isCertain the disk was empty, or had forgotten a term of its own
+ * @param unwritten in each of its logs that has ended since it last voted, the first position that the disk did not have
+ */
+record LossSigns(@Tag(1) boolean isCertain, @Tag(2) LogVector unwritten) {
+    static final LossSigns NONE = new LossSigns(false, LogVector.EMPTY);
+    static final LossSigns CERTAIN = new LossSigns(true, LogVector.EMPTY);
+
+    static LossSigns ofEndedLog(long log, LogVector had) {
+        return new LossSigns(false, LogVector.of(log, had.at(log) + 1));
+    }
+
+    LossSigns and(LossSigns other) {
+        return new LossSigns(isCertain || other.isCertain, unwritten.raise(other.unwritten));
+    }
+
+    /** @param seen what any replicas have had */
+    boolean showLoss(LogVector seen) {
+        return isCertain || unwritten.logs().stream().anyMatch(log -> seen.at(log) >= unwritten.at(log));
+    }
+}
