@@ -8,6 +8,8 @@ The earlier release's nodes have a fence, and obey a marker keyspace, which CQL 
 
 A stock node has no fence, and nothing in CQL keeps a peer's writes out. There the retirement waits, as in 0.2.0, until the operator has blocked the traffic and run the printed statements. That is an operator's word, and no check of the firewall.
 
+**What failed.** The first fix also waited for the schema of a site that had been retired before the upgrade, which `upgrade-by-hand` showed.
+
 **Cost.** Until the upgrade is done, a retirement needs every old node of the remaining sites, as the copy does anyway. Tables that an upgrade by 0.5.0 has already mixed cannot be told apart. A retired site's old servers are not told to stop.
 
 **Tests.** `upgrade-retires-a-site-in-a-cut`. `upgrade-from-stock-rings` had relied on the unfenced change. It now requires the site to stay `retiring`, and then does the operator's part.

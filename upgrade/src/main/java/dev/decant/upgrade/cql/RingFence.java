@@ -61,10 +61,12 @@ public final class RingFence {
 
     private void requireFenced(String name, Collection<String> retired) {
         try (RingTool ring = new RingTool(rings, name)) {
-            List<String> due = keyspaces(ring).entrySet().stream()
-                    .filter(it -> !it.getKey().startsWith(MARKER)
-                            && it.getValue().containsKey(rings.site())
-                            && !Collections.disjoint(it.getValue().keySet(), retired))
+            Map<String, Map<String, String>> held = new TreeMap<>(keyspaces(ring));
+            held.entrySet()
+                    .removeIf(it ->
+                            it.getKey().startsWith(MARKER) || !it.getValue().containsKey(rings.site()));
+            List<String> due = held.entrySet().stream()
+                    .filter(it -> !Collections.disjoint(it.getValue().keySet(), retired))
                     .map(it -> "ALTER KEYSPACE " + definition(it.getKey(), without(it.getValue(), retired)) + ";")
                     .toList();
             String sites = String.join(", ", retired);
@@ -75,7 +77,8 @@ public final class RingFence {
                                         .formatted(name, sites, String.join(" ", due))
                                 : "the nodes of ring %s to fence %s".formatted(name, sites));
             }
-            ring.requireAgreement(site -> !retired.contains(site));
+            // Not all other sites, as some may have been retired before the upgrade.
+            ring.requireAgreement(site -> held.values().stream().anyMatch(it -> it.containsKey(site)));
         }
     }
 
