@@ -18,6 +18,13 @@ public record Aside(ProtocolLoop loop, Executor thread) {
         if (bytes <= ON_THE_LOOP_BYTES) {
             return CompletableFuture.completedFuture(work.get());
         }
-        return CompletableFuture.supplyAsync(work, thread).whenCompleteAsync((done, failure) -> {}, loop);
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<T> outcome = begun.thenApply(now -> work.get());
+        CompletableFuture<Void> back = new CompletableFuture<>();
+        thread.execute(() -> {
+            begun.complete(null);
+            loop.execute(() -> back.complete(null));
+        });
+        return back.thenCompose(now -> outcome);
     }
 }
