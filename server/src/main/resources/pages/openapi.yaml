@@ -250,6 +250,7 @@ paths:
     delete:
       tags: [Feeds]
       operationId: deleteFeed
+      parameters: [{name: id, in: query, description: "With it, no other feed of that name is deleted, however late the call arrives.", schema: {type: string}}]
       summary: Delete a feed, whether or not it exists
       x-role: operator
       responses:
@@ -1310,7 +1311,7 @@ components:
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
     Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. For a conditional write or a patch it is good for at least ten minutes, and for a plain write for ever, unless a move collects the deletions of its time."}
     TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
-    Feed: {type: object, required: [name, tablePrefix], properties: {name: {type: string}, tablePrefix: {type: string}}}
+    Feed: {type: object, required: [name, id, tablePrefix], properties: {name: {type: string}, id: {type: string}, tablePrefix: {type: string}}}
     Cursor: {type: [string, "null"], description: Only null ends a listing.}
     Shards: {type: integer, minimum: 1, maximum: 65536, description: A power of two.}
     Duration: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", default: 24h}

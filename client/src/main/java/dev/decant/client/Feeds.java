@@ -89,11 +89,22 @@ public final class Feeds {
                 });
     }
 
-    /** Whether or not it exists. */
+    /** Whether or not it exists. It names the feed by its id, so that a late try spares one that was made anew. */
     public Call<Void> delete(String name) {
-        return transport.call(Request.delete("feeds", name)).map(done -> {
-            pages.forget(name);
-            return null;
-        });
+        record Named(String name, @Nullable String id) {}
+        record All(List<Named> feeds) {}
+        return transport
+                .call(Request.get("feeds"), All.class)
+                .flatMap(all -> {
+                    Named found = all.feeds().stream()
+                            .filter(it -> it.name().equals(name))
+                            .findFirst()
+                            .orElse(new Named(name, "none"));
+                    return transport.call(Request.delete("feeds", name).query("id", found.id()));
+                })
+                .map(done -> {
+                    pages.forget(name);
+                    return null;
+                });
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -10,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -83,7 +85,9 @@ public final class Listing<T> implements Iterable<T> {
     /** Hands every item to the action, one at a time, without blocking the caller. */
     public CompletableFuture<Void> forEachAsync(Consumer<? super T> action) {
         var done = new CompletableFuture<Void>();
-        visit(null, action, done);
+        var underWay = new AtomicReference<CompletableFuture<?>>(done);
+        visit(null, action, done, underWay);
+        done.whenComplete((all, failure) -> requireNonNull(underWay.get()).cancel(true));
         return done;
     }
 
@@ -117,15 +121,22 @@ public final class Listing<T> implements Iterable<T> {
     }
 
     /** Composing each page onto the last would keep a future for every page until the end. */
-    private void visit(@Nullable String cursor, Consumer<? super T> action, CompletableFuture<Void> done) {
-        page(cursor)
-                .async()
-                .thenAccept(page -> {
-                    page.items().forEach(action);
+    private void visit(
+            @Nullable String cursor,
+            Consumer<? super T> action,
+            CompletableFuture<Void> done,
+            AtomicReference<CompletableFuture<?>> underWay) {
+        CompletableFuture<Page<T>> next = page(cursor).async();
+        underWay.set(next);
+        if (done.isDone()) {
+            next.cancel(true);
+        }
+        next.thenAccept(page -> {
+                    page.items().stream().takeWhile(item -> !done.isDone()).forEach(action);
                     if (page.cursor() == null || done.isDone()) {
                         done.complete(null);
                     } else {
-                        visit(page.cursor(), action, done);
+                        visit(page.cursor(), action, done, underWay);
                     }
                 })
                 .exceptionally(failure -> {

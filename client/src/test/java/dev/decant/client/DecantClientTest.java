@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -244,6 +246,27 @@ class DecantClientTest {
             assertThat(other.heard.get(0).body()).doesNotContain(write.op());
             assertThat(other.heard.get(1).body()).contains(write.op()).doesNotContain("get");
         }
+    }
+
+    @Test
+    void aListingThatIsCancelledHandsOnNoMoreItems() throws Exception {
+        String entry = "{\"key\": \"k\", \"doc\": {}, \"version\": \"v\"}";
+        server.answers(200, "{\"docs\": [" + entry + "," + entry + "], \"cursor\": null}");
+        var listing = new CompletableFuture<CompletableFuture<Void>>();
+        var visited = new LinkedBlockingQueue<Document>();
+        Thread caller = Thread.currentThread();
+
+        listing.complete(reviews().scan().forEachAsync(it -> {
+            // An answer that came before the call returned could not be cancelled.
+            if (!Thread.currentThread().equals(caller)) {
+                listing.join().cancel(true);
+                visited.add(it);
+            }
+        }));
+
+        listing.join().handle((done, failure) -> null).join();
+        visited.poll(1, TimeUnit.SECONDS);
+        assertThat(visited.poll(300, TimeUnit.MILLISECONDS)).isNull();
     }
 
     @Test

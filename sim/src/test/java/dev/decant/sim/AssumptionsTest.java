@@ -55,6 +55,21 @@ class AssumptionsTest {
         assumeFalse(told.contains("get k\n  not found"), "expected to fail: some look is the last before the switch");
     }
 
+    @Test
+    void aFailedPlainWriteUndoesNoLaterPatch() {
+        String told = tell(BEFORE + """
+                doc put k
+                trap east-s1 write hot/1 ghost
+                doc put k at east-s1
+                doc patch k at east-s2
+                surface hot
+                doc get k
+                """);
+
+        assertThat(told).contains("failed: outcome unknown").doesNotContain(Story.BROKEN);
+        assumeFalse(told.contains("{\"id\":1}"), "expected to fail: a patch keeps the root that it found");
+    }
+
     private static String tell(String story) {
         return SafeguardRemover.all().tell(story, 1, null);
     }

@@ -260,6 +260,22 @@ class DocumentWritesTest {
     }
 
     @Test
+    void anExpiringPutThatGetsNoDeadlineFailsOnlyOnceTimeHasPassedItsVersion() {
+        String reservation = world.await(reserve(two));
+        world.runFor(Duration.ofSeconds(3));
+        world.backend()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.toString().contains("counts")));
+        WriteRequest expiring =
+                new WriteRequest(Change.Kind.PUT, Condition.ALWAYS, DOCUMENT, Optional.of(Duration.ofHours(1)));
+        long began = world.timeline().now();
+
+        assertThatThrownBy(
+                () -> world.await(two.write(TABLE, KEY, expiring, reservation, () -> true, new WriteOrder())));
+        assertThat(Duration.ofNanos(world.timeline().now() - began)).isGreaterThan(Duration.ofMillis(95));
+    }
+
+    @Test
     void aWriteNeedsNoCatalogWhileItsLeaseHolds() {
         world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true));
         world.nodes().killRing(Backend.CATALOG, 0);

@@ -54,6 +54,7 @@ final class FeedRead {
             ChangeReader changes,
             FeedStore store,
             ConcurrencyLimiter turns,
+            Set<Long> silent,
             LongFunction<CompletableFuture<Boolean>> isUnused) {}
 
     private static final class Cursor {
@@ -133,7 +134,14 @@ final class FeedRead {
 
     private CompletableFuture<?> step() {
         if (!due.isEmpty()) {
-            return parts.turns.pass(this::gather);
+            return Async.forEach(
+                            due.stream()
+                                    .filter(this::isSilent)
+                                    .limit(GROUPS_AT_ONCE)
+                                    .toList(),
+                            GROUPS_AT_ONCE,
+                            this::probe)
+                    .thenCompose(probed -> parts.turns.pass(this::gather));
         }
         if (nanosLeft() > 0) {
             return awaitEntries();
@@ -141,6 +149,30 @@ final class FeedRead {
         isMakingSure = true;
         cursors.stream().filter(it -> it.failure == null).forEach(due::add);
         return Async.done();
+    }
+
+    private boolean isSilent(Cursor cursor) {
+        return parts.silent.contains(cursor.stored.group());
+    }
+
+    /** Without a turn, or the calls that wait for one silent group would hold those of all feeds. */
+    private CompletableFuture<?> probe(Cursor cursor) {
+        return parts.logs
+                .entries(
+                        cursor.stored.group(),
+                        cursor.position.seat(),
+                        new LogCalls.AskEntries(cursor.position.vector(), query.scope(), 1))
+                .thenRun(() -> parts.silent.remove(cursor.stored.group()))
+                .exceptionallyCompose(failure -> {
+                    due.remove(cursor);
+                    return failed(cursor, failure);
+                });
+    }
+
+    private CompletableFuture<Void> failed(Cursor cursor, Throwable failure) {
+        cursor.failure = Async.cause(failure);
+        hasAnyFailed = true;
+        return cursor.failure instanceof RequestRefused ? failedFuture(failure) : Async.done();
     }
 
     /** Once it has a change it keeps its turn, and fills the answer. */
@@ -160,7 +192,8 @@ final class FeedRead {
 
     private CompletableFuture<?> readSome() {
         int wanted = query.limit() - gathered.size();
-        List<Cursor> some = due.stream().limit(GROUPS_AT_ONCE).toList();
+        List<Cursor> some =
+                due.stream().filter(it -> !isSilent(it)).limit(GROUPS_AT_ONCE).toList();
         some.forEach(due::remove);
         return Async.map(some, cursor -> read(cursor, (wanted + some.size() - 1) / some.size()));
     }
@@ -172,12 +205,13 @@ final class FeedRead {
         return goalOf(cursor)
                 .thenCompose(seat -> parts.logs.entries(
                         from.group(), seat, new LogCalls.AskEntries(from.vector(), query.scope(), limit)))
+                .whenComplete((page, failure) -> {
+                    if (failure != null) {
+                        parts.silent.add(from.group());
+                    }
+                })
                 .thenCompose(page -> page.body().isTooLate() ? failedFuture(expired(feed)) : take(cursor, page))
-                .exceptionallyCompose(failure -> {
-                    cursor.failure = Async.cause(failure);
-                    hasAnyFailed = true;
-                    return cursor.failure instanceof RequestRefused ? failedFuture(failure) : Async.done();
-                });
+                .exceptionallyCompose(failure -> failed(cursor, failure));
     }
 
     /** Gives the seat to read. */

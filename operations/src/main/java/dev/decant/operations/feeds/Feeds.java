@@ -27,7 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What clients do with this site's feeds. Any of its servers takes any call, and keeps nothing between calls that matters. */
@@ -48,6 +48,9 @@ public final class Feeds {
 
     /** Bounds the memory of calls that read, however many wait. */
     private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 8);
+
+    /** The groups whose logs did not answer the last call that read them. */
+    private final Set<Long> silent = new HashSet<>();
 
     public Feeds(
             Ports ports, Limits limits, StoreClient client, Catalog catalog, Documents documents, LogEnds logEnds) {
@@ -199,15 +202,14 @@ public final class Feeds {
         return store.all();
     }
 
-    /** @param check sees the feed first, if there is one, and may refuse by throwing */
-    public CompletableFuture<Void> delete(String name, Consumer<Feed> check) {
-        return store.find(name).thenCompose(named -> {
-            named.feed().ifPresent(check);
-            return named.feed()
-                    .map(feed -> store.write(named.then(Optional.empty()))
-                            .thenCompose(deleted -> Async.bestEffort(store.erasePositions(feed.id()))))
-                    .orElseGet(Async::done);
-        });
+    /** @param isMeant sees the feed first, if there is one, and may refuse by throwing */
+    public CompletableFuture<Void> delete(String name, Predicate<Feed> isMeant) {
+        return store.find(name)
+                .thenCompose(named -> named.feed()
+                        .filter(isMeant)
+                        .map(feed -> store.write(named.then(Optional.empty()))
+                                .thenCompose(deleted -> Async.bestEffort(store.erasePositions(feed.id()))))
+                        .orElseGet(Async::done));
     }
 
     /** @param isWanted whether it is still worth waiting */
@@ -224,7 +226,7 @@ public final class Feeds {
                 .thenCompose(all -> store.positions(feed.id(), query.scope(), query.shareOf(all)))
                 .thenCompose(positions -> ends.thenCompose(known -> unfinished(feed, query.scope(), positions, known)))
                 .thenCompose(positions -> new FeedRead(
-                                new FeedRead.Parts(loop, logs, changes, store, turns, this::isUnused),
+                                new FeedRead.Parts(loop, logs, changes, store, turns, silent, this::isUnused),
                                 feed,
                                 query,
                                 after.filter(it -> it.feed() == feed.id()

@@ -167,14 +167,14 @@ public final class Documents {
     public CompletableFuture<Version> put(
             Reservation reservation, byte[] document, Amendments.Deadline deadline, BooleanSupplier isWanted) {
 
-        return guard.run(
+        return failingLate(() -> guard.run(
                         reservation.table(),
                         view -> serving(view)
                                 .requireMerging()
                                 .thenApply(merges -> Row.document(
                                                 view.key(reservation.key()), reservation.version(), document)
                                         .until(deadline)))
-                .thenCompose(row -> store(reservation.table(), view -> row, isWanted));
+                .thenCompose(row -> store(reservation.table(), view -> row, isWanted)));
     }
 
     /** For rounds, under this server's lease. */
@@ -377,8 +377,7 @@ public final class Documents {
     private CompletableFuture<Version> store(
             TableRef table, Function<TableView, Row> rowIn, BooleanSupplier isWanted, boolean isRestore) {
         boolean[] sent = {false};
-        long began = ports.loop().nanos();
-        return guard.run(table, view -> {
+        return failingLate(() -> guard.run(table, view -> {
                     LiveSet live = serving(view);
                     Row row = rowIn.apply(view);
                     if (!isWanted.getAsBoolean()) {
@@ -401,14 +400,23 @@ public final class Documents {
                     Throwable told = sent[0] && cause instanceof RequestRefused
                             ? new Unavailable("during the write: " + cause.getMessage())
                             : cause;
-                    // The client's next write must find that time has passed this version. So it must if only an
-                    // earlier
-                    // try of this reservation has sent the row.
-                    long left = FAILS_NO_SOONER.toNanos() - (ports.loop().nanos() - began);
-                    boolean waits = left > 0 && !(told instanceof RequestRefused) && Safeguard.FAIL_LATE.holds();
-                    return (waits ? Async.sleep(ports.loop(), Duration.ofNanos(left)) : Async.done())
-                            .thenCompose(waited -> CompletableFuture.failedFuture(told));
-                });
+                    return CompletableFuture.failedFuture(told);
+                }));
+    }
+
+    /**
+     * For all that a plain write does once it has its version. After a 5xx, the client's next write must find that time has passed that
+     * version, also if only an earlier try has sent the row.
+     */
+    public <T> CompletableFuture<T> failingLate(Supplier<CompletableFuture<T>> steps) {
+        long began = ports.loop().nanos();
+        return Async.call(steps).exceptionallyCompose(failure -> {
+            Throwable cause = Async.cause(failure);
+            long left = FAILS_NO_SOONER.toNanos() - (ports.loop().nanos() - began);
+            boolean waits = left > 0 && !(cause instanceof RequestRefused) && Safeguard.FAIL_LATE.holds();
+            return (waits ? Async.sleep(ports.loop(), Duration.ofNanos(left)) : Async.done())
+                    .thenCompose(waited -> CompletableFuture.failedFuture(cause));
+        });
     }
 
     /** A retired site may have served a table and lost the record that it is ready, which nothing there writes again. */

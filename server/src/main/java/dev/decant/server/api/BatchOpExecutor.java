@@ -214,10 +214,13 @@ final class BatchOpExecutor {
 
     private CompletableFuture<Result> write(BatchOp op) {
         WriteOrder order = orderOf(op);
-        order.requireSettled(op.isRound());
-        return (op.kind() == BatchOp.Kind.RESTORE
-                        ? op.restore().store(writes, op.table(), op.key())
-                        : writes.write(op.table(), op.key(), op.write(), op.reservation(), call.caller(), order))
+        return documents
+                .failingLate(() -> {
+                    order.requireSettled(op.isRound());
+                    return op.kind() == BatchOp.Kind.RESTORE
+                            ? op.restore().store(writes, op.table(), op.key())
+                            : writes.write(op.table(), op.key(), op.write(), op.reservation(), call.caller(), order);
+                })
                 .thenApply(BatchOpExecutor::stored);
     }
 

@@ -148,13 +148,15 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
             WriteOrder order) {
         return (reservation == null
                         ? documents.reserve(table, key, order.latestMicros())
-                        : open(reservation, table, key, request).thenApply(Opened::reservation))
+                        : documents
+                                .failingLate(() -> open(reservation, table, key, request))
+                                .thenApply(Opened::reservation))
                 .thenCompose(it -> {
                     order.requireNotOvertaken(it.version());
                     order.reached(it.version());
                     return caller.hearOut().thenApply(heard -> it);
                 })
-                .thenCompose(it -> store(it, request, caller));
+                .thenCompose(it -> documents.failingLate(() -> store(it, request, caller)));
     }
 
     private CompletableFuture<Version> store(Reservation reservation, WriteRequest request, Caller caller) {

@@ -43,9 +43,9 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
         }
     }
 
-    record Shown(String name, String tablePrefix) {
+    record Shown(String name, String id, String tablePrefix) {
         static Shown of(Feed feed) {
-            return new Shown(feed.name(), feed.tablePrefix());
+            return new Shown(feed.name(), Long.toHexString(feed.id()), feed.tablePrefix());
         }
     }
 
@@ -53,7 +53,10 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
     public void addTo(Routes routes) {
         routes.get("/v1/feeds", Role.READER, this::list).checkingPrefixItself().in(Route.Lane.LISTING);
         routes.put(PATH, Role.OPERATOR, this::create).checkingPrefixItself().actingOnEveryRepeat();
-        routes.delete(PATH, Role.OPERATOR, this::delete).checkingPrefixItself().actingOnEveryRepeat();
+        routes.delete(PATH, Role.OPERATOR, this::delete)
+                .withQuery("id")
+                .checkingPrefixItself()
+                .actingOnEveryRepeat();
         routes.get(PATH + "/changes", Role.READER, call -> read(call, Optional.empty()))
                 .withQuery("segment", "segments", "limit", "wait")
                 .checkingPrefixItself()
@@ -92,7 +95,10 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
 
     private CompletableFuture<Reply> delete(ApiCall call) {
         String name = nameIn(call);
-        return feeds.delete(name, feed -> requireCovers(call, feed.tablePrefix()))
+        return feeds.delete(name, feed -> {
+                    requireCovers(call, feed.tablePrefix());
+                    return call.query("id").map(Shown.of(feed).id()::equals).orElse(true);
+                })
                 .thenApply(deleted -> Reply.json(200, Map.of("name", name)));
     }
 

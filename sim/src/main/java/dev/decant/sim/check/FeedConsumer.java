@@ -82,7 +82,7 @@ public final class FeedConsumer {
 
     public CompletableFuture<Void> delete() {
         createdAt.clear();
-        return anyServer().ask(role -> role.feeds().delete(NAME, any -> {}));
+        return anyServer().ask(role -> role.feeds().delete(NAME, any -> true));
     }
 
     public CompletableFuture<FeedPage> read(int segment, int segments, int limit, Duration wait) {

@@ -1,0 +1,79 @@
+package dev.decant.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.feeds.Feed;
+import dev.decant.operations.feeds.FeedPage;
+import dev.decant.operations.feeds.FeedQuery;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.row.Key;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FeedsTest {
+    private final World world = World.small(1, List.of("east"));
+    private final Deployment deployment =
+            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {})).ready();
+    private final SimulatedProcess<ServerRole> server = deployment.servers().get(0);
+
+    @Test
+    void rowsOfOverAMebibyteAllCome() {
+        Feed feed = feedOf("hot");
+        Set<String> keys = new TreeSet<>(List.of("a", "b", "c"));
+        keys.forEach(key -> put("hot", key, 3 << 20));
+
+        for (int calls = 0; calls < 3; calls++) {
+            FeedPage page = world.await(read(feed));
+            page.changes().forEach(it -> keys.remove(it.row().key().text()));
+            world.await(server.ask(role -> role.feeds().acknowledge(feed, page.ack())));
+        }
+
+        assertThat(keys).isEmpty();
+    }
+
+    @Test
+    void callsThatWaitForASilentGroupDoNotWaitForEachOther() {
+        Feed cold = feedOf("cold");
+        Feed hot = feedOf("hot");
+        put("hot", "k", 1);
+        world.nodes()
+                .nodesOf("cold", 0)
+                .forEach(it -> it.machine().pause(Duration.ofMinutes(10).toNanos()));
+        List<CompletableFuture<FeedPage>> stuck =
+                Stream.generate(() -> read(cold)).limit(100).toList();
+        world.runFor(Duration.ofSeconds(1));
+        long began = world.timeline().now();
+
+        assertThat(world.await(read(hot)).changes()).hasSize(1);
+
+        assertThat(Duration.ofNanos(world.timeline().now() - began)).isLessThan(Duration.ofSeconds(20));
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(stuck).allMatch(CompletableFuture::isDone);
+    }
+
+    /** Of a new table that is named as its placement. */
+    private Feed feedOf(String name) {
+        world.await(server.ask(role -> role.tables().create(name, name, 1, Optional.empty(), "test")));
+        world.runFor(Duration.ofMinutes(1));
+        return world.await(server.ask(role -> role.feeds().create(name, name)));
+    }
+
+    private void put(String table, String key, int bytes) {
+        byte[] text = ("{\"x\":\"" + "x".repeat(bytes) + "\"}").getBytes(UTF_8);
+        world.await(server.ask(role -> role.documents().put(TableRef.named(table), Key.of(key), text)));
+    }
+
+    private CompletableFuture<FeedPage> read(Feed feed) {
+        return server.ask(role ->
+                role.feeds().read(feed, new FeedQuery(feed.tablePrefix(), 0, 1, 100, Duration.ZERO), () -> true));
+    }
+}
