@@ -3,16 +3,20 @@ package dev.decant.wire;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.wire.process.NettyLoop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Keeps a working connection for one lane to one node.
  *
  * <p>Silence alone never ends a connection, as it may be a long lag, in which patient calls must succeed. But after a cut, TCP
  * may wait for minutes before it tries again. So beside a silent connection a <em>probe</em> is opened anew every few seconds.
- * Once a probe is answered and the older connection still is not, the probe takes its place.
+ * Once a probe is answered and the older connection still is not, the probe takes its place. Every second probe is kept twice
+ * as long as the first, every fourth four times, and so on: few are then open, and one outlasts any lag.
  */
 final class NodeLink {
     private static final Duration LOOK_EVERY = Duration.ofMillis(500);
@@ -20,6 +24,10 @@ final class NodeLink {
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long PROBE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** For over an hour. A connection, a handshake and a hello take a round trip each. */
+    private static final int LONGEST_PROBE = 2048;
+
     /** A node that wakes from a pause answers both connections, in any order. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Without it, each request of a client would cost a new socket for as long as a node is dead. */
@@ -27,13 +35,17 @@ final class NodeLink {
 
     private static final long UNUSED_NANOS = TimeUnit.MINUTES.toNanos(2);
 
+    private record Probe(CallerSocket socket, long lastsNanos) {}
+
     private final NettyLoop loop;
     private final Dialer dialer;
     private final SendBudget budget;
     private final Dialer.Target target;
     private final Runnable forget;
+    private final List<Probe> probes = new ArrayList<>();
     private CallerSocket socket;
-    private @Nullable CallerSocket probe;
+    private int probesDialed;
+    private long probedAt;
     private long usedAt;
     private boolean isClosed;
 
@@ -62,7 +74,7 @@ final class NodeLink {
     void close(String why) {
         isClosed = true;
         forget.run();
-        dropProbe();
+        dropProbes();
         socket.end(why);
     }
 
@@ -85,24 +97,46 @@ final class NodeLink {
         }
         lookLater();
         if (socket.silentNanos(now) < SILENT_NANOS) {
-            dropProbe();
-        } else if (probe != null && probe.wasAnswered() && !probe.isEnded()) {
-            if (now - probe.heardAt() > GRACE_NANOS) {
-                CallerSocket silent = socket;
-                socket = probe;
-                probe = null;
-                silent.end("the connection fell silent");
-            }
-        } else if (probe == null || now - probe.dialedAt() > PROBE_NANOS) {
-            dropProbe();
-            probe = dial();
+            dropProbes();
+            return;
+        }
+        probes.stream()
+                .filter(it -> it.socket.wasAnswered() && !it.socket.isEnded())
+                .findFirst()
+                .ifPresentOrElse(answered -> replaceAfterGrace(answered, now), () -> probeIfDue(now));
+    }
+
+    private void replaceAfterGrace(Probe answered, long now) {
+        if (now - answered.socket.heardAt() > GRACE_NANOS) {
+            CallerSocket silent = socket;
+            socket = answered.socket;
+            probes.remove(answered);
+            dropProbes();
+            silent.end("the connection fell silent");
         }
     }
 
-    private void dropProbe() {
-        if (probe != null) {
-            probe.abandon();
-            probe = null;
+    private void probeIfDue(long now) {
+        if (probesDialed == 0 || now - probedAt > PROBE_NANOS) {
+            drop(it -> now - it.socket.dialedAt() >= it.lastsNanos);
+            int turn = Integer.lowestOneBit(++probesDialed | LONGEST_PROBE);
+            probes.add(new Probe(dial(), turn * PROBE_NANOS));
+            probedAt = loop.nanos();
+        }
+    }
+
+    private void dropProbes() {
+        probesDialed = 0;
+        drop(any -> true);
+    }
+
+    private void drop(Predicate<Probe> isOver) {
+        for (Iterator<Probe> all = probes.iterator(); all.hasNext(); ) {
+            Probe probe = all.next();
+            if (isOver.test(probe)) {
+                all.remove();
+                probe.socket.abandon();
+            }
         }
     }
 

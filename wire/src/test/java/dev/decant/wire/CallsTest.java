@@ -106,6 +106,17 @@ class CallsTest {
     }
 
     @Test
+    void aSilencedConnectionIsReplacedDuringALagToo() throws IOException {
+        Relay relay = rig.relayTo(rig.listen(ECHO));
+        rig.call(relay.port(), ONE).join();
+        relay.oneWay = Duration.ofMillis(1700);
+        relay.heal();
+        assertThatThrownBy(rig.call(rig.network, relay.port(), Lane.CLIENT, ONE, Duration.ofSeconds(50))::join)
+                .hasMessageContaining("fell silent");
+        assertThat(rig.call(relay.port(), ONE).join()).isEqualTo(ONE);
+    }
+
+    @Test
     void aNodeThatReadsNothingFillsOnlyItsOwnQueue() {
         int deaf = rig.listen(new WireListener(rig.nodeLoop, Rig.PLAIN, request -> new CompletableFuture<>(), 8 << 20));
         int sound = rig.listen(ECHO);

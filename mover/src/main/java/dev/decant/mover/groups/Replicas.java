@@ -45,7 +45,7 @@ public final class Replicas {
         this.store = store;
         this.marks = new MarkReader(store.quorums(), store.limits());
         this.baselines = new MarkerBaselines(store);
-        this.errands = new Errands(store.quorums().peers(), store.limits());
+        this.errands = new Errands(store.quorums().patient(), store.limits());
     }
 
     StoreClient store() {

@@ -32,6 +32,11 @@ public final class Peers {
         return site;
     }
 
+    /** As far as this process has heard. */
+    public boolean isRetired(String other) {
+        return charter.get().filter(it -> it.isFenced(other, site)).isPresent();
+    }
+
     public <Q extends Record, A extends Record> CompletableFuture<Answer<A>> call(
             Holder to, Call<Q, A> call, Q request, Duration timeout) {
         return send(

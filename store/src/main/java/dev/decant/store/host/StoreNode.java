@@ -65,6 +65,7 @@ public final class StoreNode implements Network.Service {
         this.room = new RowRoom(limits);
         this.store = new StoreClient(ports.loop(), ports.network(), ports.events(), access, limits);
         this.lease = new SiteLease(store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn));
+        store.quorums().patient().outwaitLags();
         this.transfers = new Transfers(ports, limits, store.quorums(), store.metadata());
         this.replaced = new ReplacedFolders(ports, store, transfers, hosted::remove);
         this.plannedStop = new PlannedStop(store, transfers, () -> List.copyOf(hosted.values()));

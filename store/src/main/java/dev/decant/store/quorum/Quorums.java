@@ -30,6 +30,7 @@ public final class Quorums {
 
     private final ProtocolLoop loop;
     private final Peers peers;
+    private final PatientCalls patient;
     private final GroupViews groups;
     private final StoreLimits limits;
     private final SlowNodes slow;
@@ -48,6 +49,7 @@ public final class Quorums {
     public Quorums(ProtocolLoop loop, Peers peers, GroupViews groups, StoreLimits limits) {
         this.loop = loop;
         this.peers = peers;
+        this.patient = new PatientCalls(loop, peers, limits);
         this.groups = groups;
         this.limits = limits;
         this.slow = new SlowNodes(loop, limits.hedgeAfter());
@@ -63,6 +65,10 @@ public final class Quorums {
         return peers;
     }
 
+    public PatientCalls patient() {
+        return patient;
+    }
+
     public GroupViews groups() {
         return groups;
     }
@@ -71,7 +77,7 @@ public final class Quorums {
     public <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> askAll(
             long group, String site, Call<Q, A> call, Q request) {
         return askAll(
-                group, site, isRepeatable(call), holder -> peers.call(holder, call, request, limits.callTimeout()));
+                group, site, isRepeatable(call), holder -> patient.call(holder, call, request, limits.callTimeout()));
     }
 
     /** The same, for a caller that chooses its timeout, or fails the answers that will not do. */

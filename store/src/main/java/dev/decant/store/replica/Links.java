@@ -26,7 +26,7 @@ import java.util.function.Supplier;
  * Few are then outstanding, and a link that works again is found within a few of its round trips.
  */
 final class Links {
-    private static final int MOST_DOUBLINGS = 5;
+    private static final int MOST_DOUBLINGS = 11;
 
     private record Waiter(long since, BooleanSupplier isWanted, Consumer<Holder> onOvertaken) {}
 

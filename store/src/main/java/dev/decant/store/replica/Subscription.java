@@ -55,6 +55,11 @@ final class Subscription {
     private int failures;
     private long roundTripNanos;
 
+    /** What pages took when a probe last had the stream begin anew, and when a probe last overtook such pages. */
+    private long overtakenNanos;
+
+    private long overtakenAt;
+
     Subscription(Core core, Links links, Follower follower, Owner owner, String site, Supplier<List<Holder>> sources) {
         this.core = core;
         this.links = links;
@@ -324,13 +329,20 @@ final class Subscription {
 
         /**
          * Pages that are only slow look like a lag that has ended. To begin anew would have an overloaded sender read them all
-         * again, and more credit would only lengthen its queue. So a few seconds are waited out.
+         * again, and more credit would only lengthen its queue. So a few seconds are waited out, and so is any time
+         * that beginning anew has just failed to shorten.
          */
         void probeWasQuick() {
             long slack = core.limits().probeEvery().toNanos();
-            if (isLong(roundTripNanos)) {
+            if (isOver()) {
+                return;
+            }
+            boolean isAsBefore = roundTripNanos < 2 * overtakenNanos && core.nanos() - overtakenAt < 4 * overtakenNanos;
+            overtakenAt = isLong(roundTripNanos) ? core.nanos() : overtakenAt;
+            if (isLong(roundTripNanos) && !isAsBefore) {
+                overtakenNanos = roundTripNanos;
                 beginAnew(source);
-            } else if (!isOver()) {
+            } else {
                 roundTripNanos = Math.min(roundTripNanos, 2 * slack);
             }
         }

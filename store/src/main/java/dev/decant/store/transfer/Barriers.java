@@ -88,7 +88,7 @@ public final class Barriers {
                 .thenCompose(vector -> quorums.askAll(
                                 barrier.group,
                                 barrier.to,
-                                holder -> quorums.peers()
+                                holder -> quorums.patient()
                                         .call(
                                                 holder,
                                                 ReplicaCalls.COVER,

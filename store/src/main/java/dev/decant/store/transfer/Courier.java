@@ -84,11 +84,18 @@ final class Courier {
                         to.site().equals(bench.site()) ? nearPartsAtOnce() : FAR_PARTS_AT_ONCE,
                         index -> restBefore(parts.get(index), turn)
                                 .thenCompose(rested -> bench.quorums()
-                                        .peers()
+                                        .patient()
                                         .call(
                                                 to,
                                                 TransferCalls.PART,
-                                                new TransferCalls.Part(id, index, parts.get(index)),
+                                                new TransferCalls.Part(
+                                                        id,
+                                                        index,
+                                                        parts.get(index),
+                                                        bench.quorums()
+                                                                .patient()
+                                                                .slackFor(to)
+                                                                .toMillis()),
                                                 timeout)))
                 .thenCompose(sent -> bench.errands().run(to, TransferCalls.LOAD, load, wanted));
     }

@@ -6,6 +6,7 @@ import dev.decant.store.port.FileImages;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.transfer.TransferCalls.Manifest;
 import dev.decant.store.transfer.TransferCalls.Part;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,18 +33,18 @@ final class Dock {
         }
         SortedMap<Integer, byte[]> parts = shipments.computeIfAbsent(id, first -> new TreeMap<>());
         if (parts.isEmpty()) {
-            dropOnceSilent(id, 0);
+            dropOnceSilent(id, 0, limits.callTimeout().multipliedBy(3).plusMillis(part.slackMillis()));
         }
         if (parts.putIfAbsent(part.index(), part.bytes()) == null) {
             bytes += part.bytes().length;
         }
     }
 
-    private void dropOnceSilent(long id, int had) {
-        loop.after(limits.callTimeout().multipliedBy(3), () -> {
+    private void dropOnceSilent(long id, int had, Duration patience) {
+        loop.after(patience, () -> {
             SortedMap<Integer, byte[]> parts = shipments.get(id);
             if (parts != null && parts.size() > had) {
-                dropOnceSilent(id, parts.size());
+                dropOnceSilent(id, parts.size(), patience);
             } else {
                 remove(id);
             }

@@ -19,12 +19,21 @@ final class ErrandDesk {
     private static final int MOST_OPEN = 4096;
 
     private final class Errand {
+        final String site;
         CompletableFuture<Outcome> outcome = new CompletableFuture<>();
         CompletableFuture<Void> waiter = Async.done();
         long askedAt = loop.nanos();
 
+        Errand(String site) {
+            this.site = site;
+        }
+
+        Duration patience() {
+            return patience.plusMillis(slackMillis.getOrDefault(site, 0L));
+        }
+
         boolean isWanted() {
-            return run.isOpen() && loop.nanos() - askedAt < patience.toNanos();
+            return run.isOpen() && loop.nanos() - askedAt < patience().toNanos();
         }
     }
 
@@ -34,12 +43,18 @@ final class ErrandDesk {
     private final Duration patience;
     private final Map<Long, Errand> open = new HashMap<>();
 
+    /** What each site's callers last said of their lag. */
+    private final Map<String, Long> slackMillis = new HashMap<>();
+
     ErrandDesk(LocalReplica run, ProtocolLoop loop, StoreLimits limits) {
         this.run = run;
         this.loop = loop;
         this.answerWithin = limits.callTimeout().dividedBy(5);
         this.patience = limits.callTimeout().multipliedBy(2);
-        run.handlers().on(TransferCalls.AWAIT, (site, await) -> await(await.ticket()));
+        run.handlers().on(TransferCalls.AWAIT, (site, await) -> {
+            slackMillis.put(site, await.slackMillis());
+            return await(await.ticket());
+        });
     }
 
     /** @param work is told whether anybody still asks about it */
@@ -49,12 +64,12 @@ final class ErrandDesk {
                 throw new Unavailable("it has too much work for moves under way");
             }
             long ticket = loop.random().nextLong() | 1;
-            Errand errand = new Errand();
+            Errand errand = new Errand(site);
             open.put(ticket, errand);
             errand.outcome = Async.call(() -> work.apply(request, errand::isWanted));
             errand.outcome.whenComplete((outcome, failure) -> {
                 errand.waiter.complete(null);
-                loop.after(patience, () -> open.remove(ticket));
+                loop.after(errand.patience(), () -> open.remove(ticket));
             });
             return await(ticket);
         });

@@ -3,10 +3,10 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
-import dev.decant.store.call.Peers;
 import dev.decant.store.format.Holder;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
+import dev.decant.store.quorum.PatientCalls;
 import dev.decant.store.transfer.TransferCalls.Await;
 import dev.decant.store.transfer.TransferCalls.Outcome;
 import java.util.concurrent.CompletableFuture;
@@ -17,17 +17,22 @@ import java.util.function.BooleanSupplier;
  * and the caller asks again. So either side notices within seconds that the other is gone, and no timeout has to guess how long
  * the work takes. A ticket belongs to one run of the callee.
  */
-public record Errands(Peers peers, StoreLimits limits) {
+public record Errands(PatientCalls calls, StoreLimits limits) {
     public <Q extends Record> CompletableFuture<Outcome> run(
             Holder at, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
         Outcome[] last = {Outcome.DONE};
         // A piece may queue behind others on its way.
-        return peers.call(
+        return calls.call(
                         at, call, request, limits.callTimeout().multipliedBy(call.lane() == Network.Lane.BULK ? 3 : 1))
                 .thenAccept(answer -> last[0] = answer.body())
                 .thenCompose(begun -> Async.repeatWhile(() -> last[0].ticket() != 0, () -> {
                     requireWanted(wanted);
-                    return peers.call(at, TransferCalls.AWAIT, new Await(last[0].ticket()), limits.callTimeout())
+                    return calls.call(
+                                    at,
+                                    TransferCalls.AWAIT,
+                                    new Await(
+                                            last[0].ticket(), calls.slackFor(at).toMillis()),
+                                    limits.callTimeout())
                             .thenAccept(answer -> last[0] = answer.body());
                 }))
                 .thenApply(ended -> last[0]);

@@ -47,7 +47,7 @@ public final class MarkReader {
         this.quorums = quorums;
         this.calls = new SharedRounds<>(
                 SHARDS_PER_CALL,
-                (holder, shards) -> quorums.peers()
+                (holder, shards) -> quorums.patient()
                         .call(holder, TransferCalls.RECORDS, new AskMarks(shards), limits.callTimeout())
                         .thenApply(answer -> {
                             Map<Shard, ShardRecord> records = new HashMap<>();
@@ -90,7 +90,7 @@ public final class MarkReader {
         return quorums.askAll(
                 shard.group(),
                 site,
-                holder -> quorums.peers()
+                holder -> quorums.patient()
                         .call(holder, ReplicaCalls.COVER, cover, patience.multipliedBy(2))
                         .thenApply(it -> new Answer<>(
                                 holder,

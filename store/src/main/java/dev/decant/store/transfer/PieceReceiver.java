@@ -201,7 +201,7 @@ final class PieceReceiver {
                             verify.source().sieve());
                 })
                 .thenCompose(mend -> bench.quorums()
-                        .peers()
+                        .patient()
                         .call(
                                 verify.source().holder(),
                                 TransferCalls.MEND,

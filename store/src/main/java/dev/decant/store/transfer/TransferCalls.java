@@ -103,7 +103,8 @@ public final class TransferCalls {
         }
     }
 
-    public record Await(@Tag(1) long ticket) {}
+    /** @param slackMillis how much longer a lag may make the time until the caller asks again */
+    public record Await(@Tag(1) long ticket, @Tag(80) long slackMillis) {}
 
     /**
      * @param needed how many of the holders must take each piece
@@ -176,7 +177,8 @@ public final class TransferCalls {
     public record Part(
             @Tag(1) long shipment,
             @Tag(2) int index,
-            @Tag(3) byte[] bytes) {}
+            @Tag(3) byte[] bytes,
+            @Tag(80) long slackMillis) {}
 
     /** The parcels' parts come first, and each of the rest is {@link Packed}. */
     public record Manifest(

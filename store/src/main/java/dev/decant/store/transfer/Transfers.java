@@ -159,7 +159,7 @@ public final class Transfers implements ShardCopier {
 
     /** Done once the neighbour lacks none of the shards that this replica serves. */
     public CompletableFuture<Void> giveFills(LocalReplica from, Holder neighbour) {
-        Errands errands = new Errands(quorums.peers(), limits);
+        Errands errands = new Errands(quorums.patient(), limits);
         List<Shard> served = from.shards().stream()
                 .filter(it -> it.state() == ShardState.FILLED)
                 .map(ShardRecord::shard)
@@ -179,7 +179,7 @@ public final class Transfers implements ShardCopier {
     }
 
     private Workbench benchOf(LocalReplica run) {
-        return new Workbench(run, ports, limits, quorums, marks, new Errands(quorums.peers(), limits), catalog);
+        return new Workbench(run, ports, limits, quorums, marks, new Errands(quorums.patient(), limits), catalog);
     }
 
     private static <Q extends Record, A extends Record> void answer(

@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are the test's own. */
 class FollowingTest {
@@ -244,6 +246,25 @@ class FollowingTest {
             assertThat(group.events).filteredOn(Event.STREAM_BEGUN_ANEW::equals).hasSizeLessThan(4);
             assertThat(group.farBytes).isLessThan(4_500_000L);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 60, 600})
+    void aStreamWhosePagesAlwaysTakeLongSettles(int seconds) {
+        group = new TestGroup(1, 2, 1, StoreLimits.STANDARD);
+        group.loop.pass(ofSeconds(5));
+        group.pageLag = ofSeconds(seconds);
+        List<Row> rows = group.rows("k", 400, 10_000);
+        for (Row row : rows) {
+            group.loop.await(group.write("site0", List.of(row)));
+            group.loop.pass(group.pageLag.dividedBy(10));
+            if (row.equals(rows.get(100))) {
+                group.events.clear();
+            }
+        }
+
+        group.awaitEverywhere(rows.get(399), group.pageLag.multipliedBy(4));
+        assertThat(group.events).filteredOn(Event.STREAM_BEGUN_ANEW::equals).hasSizeLessThan(8);
     }
 
     @Test

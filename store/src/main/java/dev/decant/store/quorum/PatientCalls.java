@@ -1,0 +1,122 @@
+package dev.decant.store.quorum;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
+import dev.decant.store.call.Peers;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.NodeRef;
+import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Calls that must succeed at any lag between sites, as those of moves and barriers must.
+ *
+ * <p>Once such a call is overdue, probes measure the round trip to its node, and calls then wait twice that beyond their timeouts. A cut
+ * answers no probe, so calls across it fail as soon as ever.
+ */
+public final class PatientCalls {
+    /** A measurement is good for so many of its round trips. */
+    private static final int TRIPS_REMEMBERED = 8;
+
+    private static final class Lag {
+        /** The timeouts of the probes under way. */
+        final Set<Duration> probes = new HashSet<>();
+
+        long sentAt;
+        long tripNanos;
+    }
+
+    private final ProtocolLoop loop;
+    private final Peers peers;
+    private final StoreLimits limits;
+    private final Map<String, Lag> byNode = new HashMap<>();
+    private boolean outwaitsLags;
+
+    PatientCalls(ProtocolLoop loop, Peers peers, StoreLimits limits) {
+        this.loop = loop;
+        this.peers = peers;
+        this.limits = limits;
+    }
+
+    /** For movers and storage nodes. A server's calls keep their timeouts, since clients wait for them. */
+    public void outwaitLags() {
+        outwaitsLags = true;
+    }
+
+    /** @param timeout what the call may take without a lag */
+    public <Q extends Record, A extends Record> CompletableFuture<Answer<A>> call(
+            Holder to, Call<Q, A> call, Q request, Duration timeout) {
+        if (!outwaitsLags || to.site().equals(peers.site())) {
+            return peers.call(to, call, request, timeout);
+        }
+        long due = loop.nanos() + timeout.toNanos();
+        Duration slack = slackFor(to);
+        CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
+        peers.call(to, call, request, timeout.plus(slack)).whenComplete((result, failure) -> {
+            if (failure == null) {
+                answer.complete(result);
+                return;
+            }
+            // A network's timers may be a little early.
+            if (due - loop.nanos() < timeout.toNanos() / 2) {
+                probe(to.node());
+            }
+            answer.completeExceptionally(Async.cause(failure));
+        });
+        if (!slack.isZero()) {
+            loop.after(timeout, () -> watch(to, due, answer));
+        }
+        return answer;
+    }
+
+    /** How much longer than its timeout a call to that replica now waits. */
+    public Duration slackFor(Holder to) {
+        Lag lag = byNode.get(to.node().name());
+        return lag == null || loop.nanos() - lag.sentAt > TRIPS_REMEMBERED * lag.tripNanos || peers.isRetired(to.site())
+                ? Duration.ZERO
+                : Duration.ofNanos(2 * lag.tripNanos);
+    }
+
+    /** A call that was lost must not wait out a lag that has ended, or a site that has been retired. */
+    private void watch(Holder to, long due, CompletableFuture<?> answer) {
+        if (answer.isDone()) {
+            return;
+        }
+        probe(to.node());
+        if (loop.nanos() - due >= slackFor(to).toNanos()) {
+            answer.completeExceptionally(new Unavailable("node " + to.node().name() + " does not answer"));
+        } else {
+            loop.after(limits.callTimeout(), () -> watch(to, due, answer));
+        }
+    }
+
+    /** At most four are under way. The longest outlasts any lag, and the others make up for one that was lost. */
+    private void probe(NodeRef node) {
+        Lag lag = byNode.computeIfAbsent(node.name(), first -> new Lag());
+        long sentAt = loop.nanos();
+        Duration least = limits.callTimeout();
+        Stream.of(limits.longestRoundTrip(), least.multipliedBy(256), least.multipliedBy(16), least)
+                .filter(it -> !lag.probes.contains(it))
+                .findFirst()
+                .ifPresent(timeout -> {
+                    lag.probes.add(timeout);
+                    peers.call(node, NodeCalls.GREET, Call.NOTHING, timeout).whenComplete((greeting, failure) -> {
+                        lag.probes.remove(timeout);
+                        if (failure == null && (lag.tripNanos == 0 || sentAt - lag.sentAt > 0)) {
+                            lag.sentAt = sentAt;
+                            lag.tripNanos = loop.nanos() - sentAt;
+                        }
+                    });
+                });
+    }
+}
