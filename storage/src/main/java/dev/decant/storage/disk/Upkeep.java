@@ -213,7 +213,9 @@ final class Upkeep implements AutoCloseable {
                     : (isDeferred && !disk.isTidying()) || (isPatient && canWait(disk));
             setHalted(disk, !turns.allows(disk) || (waits && !farBehind.contains(disk)));
         });
-        double cores = budget.cores() * (budget.isFilling() ? PART_BESIDE_FILLS : 1);
+        // A disk compacts from its opening until the next look halts it.
+        boolean crawls = isDeferred && disks.stream().noneMatch(RocksDisk::isTidying);
+        double cores = crawls ? 0 : budget.cores() * (budget.isFilling() ? PART_BESIDE_FILLS : 1);
         setPace(farBehind.isEmpty() ? (long) (cores * 1e9 / NANOS_PER_BYTE) : RocksEngine.FULL_PACE);
     }
 

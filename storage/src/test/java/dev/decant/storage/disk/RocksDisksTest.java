@@ -449,6 +449,25 @@ class RocksDisksTest {
     }
 
     @Test
+    void aDiskThatOpensBetweenTwoLooksHardlyCompactsUntilTheNext() throws InterruptedException {
+        Upkeep upkeep = machine.disks.upkeep();
+        upkeep.deferCompaction();
+        upkeep.paceCompaction();
+        RocksDisk disk = machine.open();
+        long began = 0;
+        for (int files = 0; files < 4; files++) {
+            await(disk.write(Rows.putAll(Rows.entries("a", 3_000))));
+            began = System.nanoTime();
+            disk.database().flush();
+        }
+        Thread.sleep(300);
+
+        long compacted = machine.disks.compactedBytes();
+        double seconds = (System.nanoTime() - began) / 1e9;
+        assertThat(compacted).isLessThan((long) (1e6 + 5e6 * seconds));
+    }
+
+    @Test
     void aCompactionThatIsDueWaitsForAWhileAfterAStart() throws InterruptedException {
         RocksDisk disk = machine.open();
         Upkeep upkeep = machine.disks.upkeep();
