@@ -72,7 +72,7 @@ final class CallerSocket extends FramedSocket {
         long deadline = now + (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
         lastId++;
         calls.put(lastId, new OpenCall(lastId, deadline, timeout, answer, request));
-        hold(CALL_BYTES + request.length);
+        hold(CALL_BYTES + SendBudget.heapOf(request));
         if (!isOwed) {
             isOwed = true;
             owedSince = now;
@@ -99,7 +99,7 @@ final class CallerSocket extends FramedSocket {
             if (call != null) {
                 byte[] request = call.unsent;
                 call.unsent = EMPTY;
-                hold(-request.length);
+                hold(-SendBudget.heapOf(request));
                 send(Kind.REQUEST, call.id, request, hello.isCompressed());
             }
         }
@@ -178,7 +178,7 @@ final class CallerSocket extends FramedSocket {
 
     private CompletableFuture<byte[]> finish(OpenCall call) {
         calls.remove(call.id);
-        hold(-CALL_BYTES - call.unsent.length);
+        hold(-CALL_BYTES - SendBudget.heapOf(call.unsent));
         return call.answer;
     }
 

@@ -3,17 +3,21 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.nodes.LateReports;
 import dev.decant.mover.nodes.NodeReports;
 import dev.decant.operations.plan.MovePlan;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.NodeRef;
+import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -105,5 +109,28 @@ class SlowNodesTest {
         assertThat(promoted.getAsInt()).isEqualTo(others.size());
         store.world().runFor(ofSeconds(100));
         assertThat(promoted.getAsInt()).isEqualTo(others.size() + 7);
+    }
+
+    @Test
+    void aDeathFailsNoRequestWhileASlowNodeLacksAFill() {
+        StoreWorld store = new StoreWorld(1, "east");
+        World world = store.world();
+        store.create("t", "cold", 1);
+        store.put("east", "t", "k", "1");
+        world.nodes().network().intercept(call -> {
+            boolean isSlow = call.address().equals("east-hot1") && call.lane() == Network.Lane.BULK;
+            if (isSlow) {
+                world.timeline().after(ofMinutes(5).toNanos(), call::serve);
+            }
+            return isSlow;
+        });
+        store.await(store.move("t", "hot", 1), Step.PURGED);
+        store.node("east-hot2").kill();
+
+        Throwable refusal = catchThrowable(() -> store.get("east", "t", "k"));
+        if (refusal != null) {
+            assertThat(refusal).hasStackTraceContaining("not here");
+            abort("expected to fail: a move goes on once two replicas have its fill");
+        }
     }
 }

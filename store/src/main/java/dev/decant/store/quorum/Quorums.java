@@ -148,7 +148,36 @@ public final class Quorums {
                         : groups.hostOf(view, site).thenCompose(host -> ask.apply(view, host)));
     }
 
+    /** All that an open call keeps of its poll. A paused node's calls stay for seconds, and must not keep the rows of finished requests. */
+    private final class Ear<A> {
+        final long group;
+
+        @Nullable
+        Poll<A> poll;
+
+        Ear(long group, Poll<A> poll) {
+            this.group = group;
+            this.poll = poll;
+        }
+
+        void listen(Holder holder, CompletableFuture<Answer<A>> call) {
+            call.whenComplete((answer, failure) -> {
+                if (failure == null) {
+                    unheardSince.remove(holder.node().name());
+                }
+                if (failure == null ? !answer.voice().voting() : Async.cause(failure) instanceof Unavailable) {
+                    slow.passOver(holder);
+                    groups.doubt(group);
+                }
+                if (poll != null) {
+                    poll.heard(holder, answer, failure);
+                }
+            });
+        }
+    }
+
     private final class Poll<A> {
+        final Ear<A> ear;
         final CompletableFuture<List<Answer<A>>> quorum = new CompletableFuture<>();
         final Group group;
         final String site;
@@ -181,14 +210,15 @@ public final class Quorums {
             this.site = site;
             this.holders = holders;
             this.ask = ask;
+            this.ear = new Ear<>(group.id(), this);
+            quorum.whenComplete((answered, failure) -> ear.poll = null);
         }
 
         void askUpTo(int count) {
             while (asked < Math.min(count, holders.size())) {
                 int turn = asked++;
                 Holder holder = holders.get(turn);
-                Async.call(() -> ask.apply(holder, turn))
-                        .whenComplete((answer, failure) -> heard(holder, answer, failure));
+                ear.listen(holder, Async.call(() -> ask.apply(holder, turn)));
             }
             if (!quorum.isDone() && resting == 0 && answers.size() + reasons.size() == holders.size()) {
                 if (!hasLookedAgain) {
@@ -334,9 +364,6 @@ public final class Quorums {
         }
 
         void heard(Holder holder, Answer<A> answer, @Nullable Throwable failure) {
-            if (failure == null) {
-                unheardSince.remove(holder.node().name());
-            }
             if (failure != null && !(Async.cause(failure) instanceof Unavailable)) {
                 quorum.completeExceptionally(Async.cause(failure));
                 return;
@@ -346,8 +373,6 @@ public final class Quorums {
                         failure == null
                                 ? holder + " does not vote"
                                 : String.valueOf(Async.cause(failure).getMessage()));
-                slow.passOver(holder);
-                groups.doubt(group.id());
                 if (isRepeatable
                         && !quorum.isDone()
                         && reasons.get(reasons.size() - 1).endsWith(ReplicaCalls.NOT_FILLED)) {

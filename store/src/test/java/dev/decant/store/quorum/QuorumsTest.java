@@ -23,6 +23,7 @@ import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +64,25 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
 
         answer(2, ReplicaCalls.WRITE, Call.NOTHING, SECOND);
         assertThat(write).isCompleted();
+    }
+
+    @Test
+    void theCallToASilentReplicaKeepsNoRowOfAWriteThatIsDone() {
+        WeakReference<byte[]> cell = writtenToTwo();
+        for (int tries = 0; tries < 20 && cell.get() != null; tries++) {
+            System.gc();
+        }
+        assertThat(cell.get()).isNull();
+        assertThat(sent).singleElement().matches(it -> !it.answer.isDone());
+    }
+
+    private WeakReference<byte[]> writtenToTwo() {
+        Row large = Row.document(KEY, new Version(1, 1), new byte[1 << 20]);
+        CompletableFuture<Void> write = rows.write(STORAGE, List.of(large), true);
+        answer(0, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+        answer(1, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+        assertThat(write).isCompleted();
+        return new WeakReference<>(large.cell());
     }
 
     @Test
