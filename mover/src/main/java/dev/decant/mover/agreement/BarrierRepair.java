@@ -5,6 +5,7 @@ import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.Copies;
 import dev.decant.mover.groups.LostShards;
+import dev.decant.mover.groups.ReopenedShards;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.port.Event;
@@ -124,6 +125,9 @@ public final class BarrierRepair {
                 .toList();
         return Async.map(storages, storage -> Copies.forEachShard(storage, shard -> pass(shard.group())))
                 .thenCompose(covered -> Async.map(
+                        incarnation.primary().stream().toList(),
+                        new ReopenedShards(copies.replicas(), settings)::level))
+                .thenCompose(level -> Async.map(
                         sites,
                         site -> requireServed(incarnation, site)
                                 .thenCompose(served -> hasLostSite

@@ -9,6 +9,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.format.Shard;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,11 +53,31 @@ record AcceptedLosses(Replicas replicas, Settings settings) {
                                 words.stream().filter(Optional::isPresent).count() >= group.quorum());
     }
 
+    /** Whatever the replicas' terms are now. */
+    CompletableFuture<List<Shard>> givenUpIn(Storage storage) {
+        List<String> keys = new ArrayList<>();
+        return MetadataReads.walk(
+                        (from, limit) -> replicas.store().metadata().read(PARTITION, from, limit),
+                        storage.id(),
+                        settings.limits().partitionPageLines(),
+                        page -> {
+                            page.forEach(it -> keys.add(it.key()));
+                            return CompletableFuture.completedFuture(
+                                    page.stream().allMatch(it -> it.key().startsWith(storage.id())));
+                        })
+                .thenApply(walked -> Shard.allOf(storage).stream()
+                        .filter(shard -> keys.stream().anyMatch(it -> it.startsWith(prefixOf(shard))))
+                        .toList());
+    }
+
+    private static String prefixOf(Shard shard) {
+        return shard.storage() + " " + shard.range().from() + " ";
+    }
+
     private CompletableFuture<List<String>> keysIn(String site, Shard shard) {
         return replicas.answering(site, shard)
                 .thenApply(answers -> answers.stream()
-                        .map(it -> shard.storage() + " " + shard.range().from() + " "
-                                + it.voice().term().tie())
+                        .map(it -> prefixOf(shard) + it.voice().term().tie())
                         .toList());
     }
 }

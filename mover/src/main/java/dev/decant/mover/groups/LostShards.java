@@ -146,7 +146,8 @@ public final class LostShards {
                 // The disks may also be old ones, which lack what a retained copy had given them.
                 .thenCompose(restored -> doubted.isEmpty()
                         ? Async.done()
-                        : copies.carryFromOldCopies(table, incarnation, settings.site()));
+                        : copies.carryFromOldCopies(table, incarnation, settings.site()))
+                .thenCompose(carried -> Async.map(doubted, new ReopenedShards(replicas, settings)::level));
     }
 
     /** Done when some replica of this site has each shard of the storage. Its neighbours copy it by themselves. */
