@@ -240,6 +240,7 @@ class DocumentWritesTest {
                         .client()
                         .ballots(),
                 one.documents().views(),
+                one.counts(),
                 new Aside(ports.loop(), aside::add));
         List<Key> keys = Stream.of("a", "b", "c", "d", "e", "f").map(Key::of).toList();
         byte[] large = ("{\"x\":\"" + "x".repeat(100_000) + "\"}").getBytes(UTF_8);

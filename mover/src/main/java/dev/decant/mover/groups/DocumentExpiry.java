@@ -104,6 +104,10 @@ public final class DocumentExpiry {
     /** It only begins the work, so that a group which is slow or has much to do holds up no other. */
     private CompletableFuture<?> sweep() {
         sweeps++;
+        // A round would do it too, but at the cost of its own reservation.
+        if (isCounter()) {
+            reported(rounds.reopenAfterLosses());
+        }
         return counts.now().thenAcceptBoth(store.directory().groupIds(ports.metadata()::poll), (now, groups) -> {
             close(counts.closableAt(now.of(now.cluster().ownSite())));
             for (int site : sitesToSeeTo(now.cluster())) {

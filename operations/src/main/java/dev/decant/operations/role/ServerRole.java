@@ -91,8 +91,8 @@ public final class ServerRole {
         documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
         LogEnds logEnds = new LogEnds(ports.metadata(), client, settings.placements());
         feeds = new Feeds(ports, limits, client, catalogAccess.catalog(), documents, logEnds);
-        rounds = new Rounds(ports, limits, client.ballots(), documents.views(), aside);
         counts = new SiteCounts(ports, limits, client.ballots());
+        rounds = new Rounds(ports, limits, client.ballots(), documents.views(), counts, aside);
         TableCommandQueue commandQueue =
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, cache::noticed);
         tables = new TableCommands(ports, settings, commandQueue);

@@ -106,15 +106,25 @@ public final class Documents {
                                 table,
                                 view -> serving(view)
                                         .read(view.key(key))
-                                        .thenApply(found -> found.filter(Row::isWritten)
-                                                .or(() -> collectedMarker(view, key, version)))),
+                                        .thenCompose(found ->
+                                                found.filter(Row::isWritten).isPresent()
+                                                        ? CompletableFuture.completedFuture(found)
+                                                        : collectedMarker(view, key, version))),
                         version)
                 .within(wait, isWanted);
     }
 
-    /** Every site had all writes up to the floor before any marker was left out. So if such a write's key is absent, it was deleted. */
-    private static Optional<Row> collectedMarker(TableView view, Key key, DocumentVersion version) {
-        return view.markers().standIn(view.key(key), version.root());
+    /**
+     * Every site had all writes up to the floor before any marker was left out. So if such a write's key is absent, it was deleted, unless
+     * writes can have gone with lost disks or a retired site.
+     */
+    private CompletableFuture<Optional<Row>> collectedMarker(TableView view, Key key, DocumentVersion version) {
+        Optional<Row> marker = view.markers().standIn(view.key(key), version.root());
+        return marker.isEmpty() || !sites.facts().retired().isEmpty()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : new LostWrites(ports.metadata())
+                        .arePossible()
+                        .thenApply(mayBeLost -> marker.filter(it -> !mayBeLost));
     }
 
     public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {

@@ -2,10 +2,12 @@ package dev.decant.protocol.port;
 
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * This site's ballot groups, which no move touches. A key's <em>record</em> there is a row: its claim is the greatest promise, and
@@ -21,11 +23,15 @@ public interface BallotStore {
     /** The tag of one that needs nothing more. It outranks the other of its ballot. */
     long DONE = 2;
 
+    /** A group that has lost its ballots grants no new one for at least so long. */
+    Duration PROMISES_OUTLAST_A_LOSS = Duration.ofSeconds(1);
+
     /**
      * @param sealed ballots of this epoch and earlier ones are refused
      * @param closed their values are all done or replaced, and may be forgotten
+     * @param loss 0, or the stamp of a loss of disks after which the group grants nothing until it is {@linkplain #reopen reopened}
      */
-    record Epochs(long sealed, long closed) {}
+    record Epochs(long sealed, long closed, long loss) {}
 
     /**
      * What a quorum said.
@@ -39,7 +45,7 @@ public interface BallotStore {
     record Turn(Key record, long ticket, long greatest, long sealed) {}
 
     /** @param closed as of after the rows were read */
-    record Looked(List<Row> rows, long closed) {}
+    record Looked(List<Row> rows, long closed, long loss) {}
 
     /** @param sites all that there have been, in the order of their permanent numbers */
     record Cluster(long id, List<String> sites, int ownSite) {}
@@ -75,6 +81,13 @@ public interface BallotStore {
 
     /** Those that were stored under any of these keys, which have one hash. */
     CompletableFuture<Looked> look(List<Key> keys);
+
+    /**
+     * Each group that has lost ballots closes an epoch, unfinished, and then votes again.
+     *
+     * @param ending is given the least that will do, and gives one that no earlier ballot or request is above
+     */
+    CompletableFuture<Void> reopen(LongFunction<CompletableFuture<Long>> ending);
 
     /** In each group: seals the epochs up to this one, has each of their values that is not done finished, and closes them. */
     CompletableFuture<Void> close(long epoch, Function<Row, CompletableFuture<?>> finish);

@@ -1,5 +1,7 @@
 package dev.decant.protocol.rounds;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
@@ -64,6 +66,8 @@ final class Round {
     private final Map<String, Ruling> filed = new HashMap<>();
     private final List<Runnable> answers = new ArrayList<>();
     private final long ballot;
+    private final long beganNanos;
+    private final long beganMicros;
     private BallotStore.Turn turn;
     private Proposal inherited = Proposal.NONE;
     private List<Long> clocks = List.of();
@@ -72,6 +76,7 @@ final class Round {
     /** As the requests that have been judged leave it. */
     private Optional<Row> row = Optional.empty();
 
+    private boolean hasMetLoss;
     private int judged;
     private long patchedBytes;
 
@@ -92,6 +97,8 @@ final class Round {
         this.live = new LiveSet(setting.ports, held.view());
         this.site = site;
         this.share = share;
+        this.beganNanos = setting.ports.loop().nanos();
+        this.beganMicros = setting.ports.loop().wallMicros();
         this.petitions = petitions;
         // The next epoch to be sealed may have little time left. And a value must outlast the epochs of its rulings.
         long epoch = petitions.stream()
@@ -125,6 +132,7 @@ final class Round {
 
     private void requireGranted(BallotStore.Verdict verdict) {
         if (!verdict.isGranted()) {
+            hasMetLoss = verdict.epochs().loss() != 0;
             turn = new BallotStore.Turn(
                     record,
                     turn.ticket(),
@@ -132,6 +140,24 @@ final class Round {
                     verdict.epochs().sealed());
             throw new Overtaken();
         }
+    }
+
+    boolean hasMetLoss() {
+        return hasMetLoss;
+    }
+
+    /** A slow round's value may have gone with two disks, and a rival have won since. */
+    private CompletableFuture<Void> requireRemembered() {
+        ProtocolLoop loop = setting.ports.loop();
+        long age = Math.max(loop.nanos() - beganNanos, MICROSECONDS.toNanos(loop.wallMicros() - beganMicros));
+        if (age < BallotStore.PROMISES_OUTLAST_A_LOSS.toNanos()) {
+            return Async.done();
+        }
+        return ballots.look(List.of(new Key(record.hash(), "none"))).thenAccept(looked -> {
+            if (looked.loss() != 0 || looked.closed() >= BallotStore.epochOf(ballot)) {
+                throw new Overtaken();
+            }
+        });
     }
 
     private CompletableFuture<Void> requireView() {
@@ -260,7 +286,8 @@ final class Round {
                     .thenApply(accepted -> Optional.empty());
         }
         return accept(proposal)
-                .thenCompose(accepted -> CompletableFuture.allOf(
+                .thenCompose(accepted -> requireRemembered())
+                .thenCompose(remembered -> CompletableFuture.allOf(
                         proposal.row().isPresent()
                                 ? live.write(keptYoung(proposal.row().get()))
                                 : Async.done(),
@@ -269,7 +296,8 @@ final class Round {
                                         .map(it -> it.filedUnder(record))
                                         .toList())
                                 : Async.done()))
-                .thenCompose(written -> requireView())
+                .thenCompose(written -> requireRemembered())
+                .thenCompose(remembered -> requireView())
                 .thenApply(stands ->
                         Optional.of((files ? proposal.doneAndFiled() : proposal.done()).under(record, ballot)));
     }

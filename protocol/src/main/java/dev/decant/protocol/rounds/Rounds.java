@@ -33,16 +33,20 @@ public final class Rounds {
 
     private final Round.Setting setting;
     private final RoundRoom room;
+    private final SiteCounts counts;
     private final ProtocolLoop loop;
     private final BallotStore ballots;
     private final Map<Subject, Line> lines = new HashMap<>();
+    private CompletableFuture<Void> reopening = Async.done();
 
     public Rounds(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views) {
-        this(ports, limits, ballots, views, Aside.none(ports.loop()));
+        this(ports, limits, ballots, views, new SiteCounts(ports, limits, ballots), Aside.none(ports.loop()));
     }
 
     /** @param aside applies large patches */
-    public Rounds(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views, Aside aside) {
+    public Rounds(
+            Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views, SiteCounts counts, Aside aside) {
+        this.counts = counts;
         this.setting = new Round.Setting(ports, limits, ballots, views, aside);
         this.room = new RoundRoom(ports.loop(), limits.bytesInRounds());
         this.loop = ports.loop();
@@ -88,6 +92,17 @@ public final class Rounds {
     /** Deletes the document if its deadline is of that site, and no later. */
     public CompletableFuture<?> expire(TableRef table, Key key, Amendments.Deadline passed) {
         return unlessGone(petition(table, key, Change.expiry(passed), Optional.empty(), () -> true));
+    }
+
+    /**
+     * A ballot group that has lost two disks cannot tell what became of any earlier request. So those all expire, and the site goes on in
+     * a later epoch.
+     */
+    public CompletableFuture<Void> reopenAfterLosses() {
+        if (reopening.isDone()) {
+            reopening = ballots.reopen(counts::endEpochs);
+        }
+        return reopening;
     }
 
     /** Closes the epochs up to this one, after which the ballot groups forget them. */
@@ -206,6 +221,9 @@ public final class Rounds {
         CompletableFuture<Void> run(TableViews.Held held, Round round) {
             return round.run().thenRun(() -> conflicts = 0).exceptionallyCompose(failure -> {
                 last = round.turn();
+                if (round.hasMetLoss()) {
+                    return reopenAfterLosses().thenCompose(reopened -> backOff());
+                }
                 return Async.cause(failure) instanceof Round.Overtaken
                         ? backOff()
                         : held.stands().get().thenCompose(stands -> stands ? failedFuture(failure) : backOff());

@@ -43,7 +43,7 @@ public final class SiteCounts {
     private @Nullable Reading reading;
     private @Nullable Long lastKnownNanos;
     private @Nullable Long lastWaitedNanos;
-    private long known;
+    private long knownEpoch = 1;
 
     public SiteCounts(Ports ports, ProtocolLimits limits, BallotStore ballots) {
         this.ports = ports;
@@ -75,7 +75,7 @@ public final class SiteCounts {
             reading = last;
         }
         return ballots.cluster().thenCombine(last.counts, Now::new).thenApply(now -> {
-            known = now.of(now.cluster.ownSite());
+            knownEpoch = epochIn(now);
             lastKnownNanos = loop.nanos();
             return now;
         });
@@ -89,16 +89,24 @@ public final class SiteCounts {
         return now().thenApply(now -> now.plus(life.plusMillis(999).toSeconds() + spare));
     }
 
-    /** For a new reservation. Plain writes take those too, so it never fails, and does not wait long. */
+    /**
+     * For a new reservation. Plain writes take those too, so it neither fails nor waits long, unless what it knows is so old that the
+     * epoch may be closed.
+     */
     public CompletableFuture<Long> epoch() {
-        CompletableFuture<Void> heard = isRecent(lastKnownNanos) ? Async.done() : Async.bestEffort(now());
-        if (heard.isDone() || isRecent(lastWaitedNanos)) {
-            return completedFuture(epochAt(known));
+        if (lastKnownNanos == null
+                || loop.nanos() - lastKnownNanos > limits.epochLength().toNanos() / 2) {
+            return now().thenApply(this::epochIn);
+        }
+        boolean needsNoWait = isRecent(lastKnownNanos) || isRecent(lastWaitedNanos);
+        CompletableFuture<Void> heard = Async.bestEffort(now());
+        if (heard.isDone() || needsNoWait) {
+            return completedFuture(knownEpoch);
         }
         loop.after(limits.lately(), () -> heard.complete(null));
         return heard.thenApply(waited -> {
             lastWaitedNanos = loop.nanos();
-            return epochAt(known);
+            return knownEpoch;
         });
     }
 
@@ -108,14 +116,40 @@ public final class SiteCounts {
 
     /** Refuses an epoch that has not begun, as that of an earlier release's reservation would never be closed. */
     public CompletableFuture<Void> requireBegun(long epoch) {
-        return epoch <= epochAt(known)
+        return epoch <= knownEpoch
                 ? Async.done()
                 : read().thenAcceptBoth(ballots.cluster(), (counts, cluster) -> {
-                    known = counts.getOrDefault(cluster.ownSite(), 0L);
-                    if (epoch > epochAt(known)) {
+                    knownEpoch = epochIn(new Now(cluster, counts));
+                    if (epoch > knownEpoch) {
                         throw RequestRefused.reservationExpired();
                     }
                 });
+    }
+
+    /** Ends the present epoch and the next at once, and at least this one. Gives the last that it has ended. */
+    CompletableFuture<Long> endEpochs(long least) {
+        return ballots.cluster().thenCombine(read(), Now::new).thenCompose(now -> {
+            long last = Math.max(least, epochIn(now) + 1);
+            return write(leastEpochOf(now.cluster.ownSite()), last + 1)
+                    .thenCompose(written -> now())
+                    .thenApply(known -> last);
+        });
+    }
+
+    /** The key, among the counts, of the epoch that the site is in until its count has caught up. */
+    private static int leastEpochOf(int site) {
+        return -1 - site;
+    }
+
+    private long epochIn(Now now) {
+        int site = now.cluster.ownSite();
+        return Math.max(epochAt(now.of(site)), now.of(leastEpochOf(site)));
+    }
+
+    private CompletableFuture<Void> write(int key, long value) {
+        return ports.metadata()
+                .write(COUNTS, List.of(new MetadataRow(Integer.toString(key), value, new byte[0])))
+                .thenRun(() -> reading = null);
     }
 
     private long epochAt(long count) {
@@ -142,12 +176,8 @@ public final class SiteCounts {
             Stride next = new Stride(count + limits.countStep().toSeconds(), loop.nanos() + rest);
             strides.put(site, next);
             return Async.sleep(loop, Duration.ofNanos(rest))
-                    .thenCompose(rested -> ports.metadata()
-                            .write(COUNTS, List.of(new MetadataRow(Integer.toString(site), next.count, new byte[0]))))
-                    .thenApply(written -> {
-                        reading = null;
-                        return next.count;
-                    });
+                    .thenCompose(rested -> write(site, next.count))
+                    .thenApply(written -> next.count);
         });
     }
 

@@ -128,14 +128,7 @@ public final class Client {
         return get.send(
                 role -> role.documents()
                         .getAtLeast(TableRef.named(table), key, DocumentVersion.of(version), wait, () -> true),
-                (row, incarnation) -> {
-                    // Nothing can tell a write that the site has lost from one whose deletion it has collected.
-                    if (row.isEmpty() && invariantChecker.purgedWrites().mayBePassedOver(table, version)) {
-                        get.history.read(get.start, incarnation, key, row);
-                    } else {
-                        get.history.readAtLeast(get.start, incarnation, key, version, row);
-                    }
-                });
+                (row, incarnation) -> get.history.readAtLeast(get.start, incarnation, key, version, row));
     }
 
     public CompletableFuture<KeyPage> scan(SimulatedProcess<ServerRole> server, String table, KeySpan span, int limit) {

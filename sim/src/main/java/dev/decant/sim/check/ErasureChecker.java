@@ -60,7 +60,8 @@ public final class ErasureChecker {
         for (Fact.Reached step : call.steps()) {
             if (step.order().collects()) {
                 orders.put(step.order().target().orElseThrow().id(), step.order());
-                checker.history(call.table()).collectionSent(step.order().markerFloor());
+                checker.history(call.table())
+                        .collectionSent(step.rank().incarnation(), step.order().markerFloor());
             }
         }
         if (call.target() instanceof String partition && partition.startsWith(NOTES)) {

@@ -33,6 +33,9 @@ public final class BallotCalls {
     /** Of the row whose timestamp is the last closed epoch, and whose claim is the last sealed one. Both merge by maximum. */
     public static final Key EPOCHS = new Key(0, "epochs");
 
+    /** Of the row whose claim is the stamp of the last loss of ballots, and whose timestamp is that of the last one dealt with. */
+    public static final Key LOSSES = new Key(0, "losses");
+
     private BallotCalls() {}
 
     /** For a vote, a row that is only a claim asks for a promise, and any other for its value to be accepted. */
@@ -47,7 +50,8 @@ public final class BallotCalls {
     public record Votes(
             @Tag(1) List<Cast> casts,
             @Tag(2) long sealed,
-            @Tag(3) long closed) {}
+            @Tag(3) long closed,
+            @Tag(4) long loss) {}
 
     /** A ticket that is not let in within its patience keeps its place for a while, so that it can ask again. */
     public record Enter(
@@ -68,7 +72,10 @@ public final class BallotCalls {
 
     public record Look(@Tag(1) List<Key> keys) {}
 
-    public record Looked(@Tag(1) List<Row> rows, @Tag(2) long closed) {}
+    public record Looked(
+            @Tag(1) List<Row> rows,
+            @Tag(2) long closed,
+            @Tag(3) long loss) {}
 
     /** Seals the epochs up to {@code sealed}, and then looks through a page of rows, forgetting those up to {@code forgotten}. */
     public record Sweep(

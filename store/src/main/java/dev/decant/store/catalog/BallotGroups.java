@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** This site's ballot groups, as one process uses them. */
@@ -114,7 +115,8 @@ final class BallotGroups implements BallotStore {
                                     .max(Comparator.comparing(Row::version)),
                             new Epochs(
                                     Math.max(one.body().sealed(), other.body().sealed()),
-                                    Math.max(one.body().closed(), other.body().closed())),
+                                    Math.max(one.body().closed(), other.body().closed()),
+                                    Math.max(one.body().loss(), other.body().loss())),
                             List.of(one.voice().clockMicros(), other.voice().clockMicros()));
                 });
     }
@@ -150,7 +152,31 @@ final class BallotGroups implements BallotStore {
                         quorum.stream()
                                 .mapToLong(it -> it.body().closed())
                                 .max()
-                                .orElseThrow()));
+                                .orElseThrow(),
+                        quorum.stream().mapToLong(it -> it.body().loss()).max().orElseThrow()));
+    }
+
+    @Override
+    public CompletableFuture<Void> reopen(LongFunction<CompletableFuture<Long>> ending) {
+        return charters.get()
+                .thenCompose(charter -> Async.forEach(
+                        charter.ballotGroupsOf(site), Group.MOST_OF_BALLOTS, group -> reopen(group, ending)));
+    }
+
+    /** A proposer's own epoch is two above the sealed one. */
+    private CompletableFuture<Void> reopen(long group, LongFunction<CompletableFuture<Long>> ending) {
+        return look(group, List.of(BallotCalls.EPOCHS)).thenCompose(looked -> {
+            long sealed = looked.rows().stream()
+                    .mapToLong(it -> it.head().greatestMicros())
+                    .reduce(0, Math::max);
+            return looked.loss() == 0
+                    ? Async.done()
+                    : ending.apply(sealed + 2)
+                            .thenCompose(epoch -> markClosed(group, epoch))
+                            .thenCompose(closed -> file(
+                                    group,
+                                    List.of(Row.deletion(BallotCalls.LOSSES, new Version(looked.loss(), DONE)))));
+        });
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.call.BallotCalls;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
@@ -30,13 +31,28 @@ final class BallotKeeper {
     private final Core core;
     private final Shard shard;
     private final Place epochs;
+    private final Place losses;
     private final Turnstile turnstile;
 
     BallotKeeper(Core core) {
         this.core = core;
         this.shard = Shard.ofBallots(core.state().group());
         this.epochs = new Place(shard, BallotCalls.EPOCHS);
+        this.losses = new Place(shard, BallotCalls.LOSSES);
         this.turnstile = new Turnstile(core);
+    }
+
+    /** For a replica that is about to vote, though its group may have forgotten promises, values and rulings. */
+    static CompletableFuture<Void> recordLoss(Core core) {
+        Shard shard = Shard.ofBallots(core.state().group());
+        Place losses = new Place(shard, BallotCalls.LOSSES);
+        return core.queue()
+                .submit(WriteQueue.Kind.CLIENT, List.of(losses), 0, commit -> {
+                    long stamp = Math.max(
+                            greatestOf(commit.row(losses)) + 1, core.loop().wallMicros());
+                    commit.write(shard, Row.claiming(BallotCalls.LOSSES, stamp), Origin.REPEATED);
+                })
+                .thenCompose(synced -> Async.sleep(core.loop(), BallotStore.PROMISES_OUTLAST_A_LOSS.multipliedBy(2)));
     }
 
     void serve(Handlers handlers) {
@@ -57,7 +73,7 @@ final class BallotKeeper {
         return core.queue()
                 .submitInParts(
                         WriteQueue.Kind.CLIENT,
-                        List.of(epochs),
+                        List.of(epochs, losses),
                         Rows.places(shard, rows),
                         Rows.weight(rows),
                         (commit, from, to) -> votes.add(vote(commit, rows.subList(from, to), casts)))
@@ -68,6 +84,7 @@ final class BallotKeeper {
     private BallotCalls.Votes vote(Commit commit, List<Row> rows, List<BallotCalls.Cast> casts) {
         Optional<Row> marks = commit.row(epochs);
         long lastSealed = greatestOf(marks);
+        long loss = commit.row(losses).map(Row::claim).orElse(0L);
         long bytes = casts.stream()
                 .flatMap(it -> it.accepted().stream())
                 .mapToLong(Row::bytes)
@@ -77,7 +94,8 @@ final class BallotKeeper {
             long ballot = greatestOf(Optional.of(asked));
             long promised = greatestOf(record);
             // Once the answer is full, the other proposers are told to try again.
-            boolean isGranted = BallotStore.epochOf(ballot) > lastSealed
+            boolean isGranted = loss == 0
+                    && BallotStore.epochOf(ballot) > lastSealed
                     && (asked.isWritten()
                             ? ballot >= promised || !Safeguard.PROMISES_BIND.holds()
                             : ballot > promised && bytes < StoreLimits.STANDARD.pageBytes());
@@ -88,7 +106,7 @@ final class BallotKeeper {
             bytes += accepted.map(Row::bytes).orElse(0);
             casts.add(new BallotCalls.Cast(isGranted, promised, accepted));
         }
-        return new BallotCalls.Votes(casts, lastSealed, closedOf(marks));
+        return new BallotCalls.Votes(casts, lastSealed, closedOf(marks), loss);
     }
 
     private CompletableFuture<BallotCalls.Entered> enter(BallotCalls.Enter enter) {
@@ -124,7 +142,8 @@ final class BallotKeeper {
     private CompletableFuture<Void> merge(WriteQueue.Kind kind, List<Row> rows) {
         requireIntact(rows);
         // A full disk takes those too, or nothing would ever be forgotten.
-        boolean isOfEpochs = rows.stream().allMatch(it -> it.key().equals(BallotCalls.EPOCHS));
+        boolean isOfEpochs = rows.stream()
+                .allMatch(it -> it.key().equals(BallotCalls.EPOCHS) || it.key().equals(BallotCalls.LOSSES));
         return core.queue()
                 .submitInParts(
                         kind,
@@ -137,9 +156,12 @@ final class BallotKeeper {
     /** The epochs come last, so that they account for any row that has just been forgotten. */
     private CompletableFuture<BallotCalls.Looked> look(List<Key> keys) {
         return read(keys)
-                .thenCompose(rows -> read(List.of(BallotCalls.EPOCHS))
-                        .thenApply(marks -> new BallotCalls.Looked(
-                                rows, closedOf(marks.stream().findFirst()))));
+                .thenCompose(rows -> read(List.of(BallotCalls.LOSSES))
+                        .thenCompose(lost -> read(List.of(BallotCalls.EPOCHS))
+                                .thenApply(marks -> new BallotCalls.Looked(
+                                        rows,
+                                        closedOf(marks.stream().findFirst()),
+                                        lost.isEmpty() ? 0 : lost.get(0).claim()))));
     }
 
     private CompletableFuture<List<Row>> read(List<Key> keys) {
