@@ -52,20 +52,24 @@ record Writes(Transport transport) {
         return inStages(ops).map(results -> withoutOvertakenRetries(ops, results));
     }
 
-    /** A write that is sent again without a reservation gets a new version, which would undo the later writes of its key. */
+    /** A write that is sent again without a reservation gets a new version, which would undo the later writes of its key. So does a round. */
     private static List<Op.Result> withoutOvertakenRetries(List<Op> ops, List<Op.Result> results) {
         List<Op.Result> safe = new ArrayList<>(results);
         Set<List<String>> writtenLater = new HashSet<>();
+        Set<List<String>> storedLater = new HashSet<>();
         for (int i = results.size() - 1; i >= 0; i--) {
             Op op = ops.get(i);
             Op.Result it = results.get(i);
             Op retry = it.retry();
-            if (retry != null && retry.lacksReservation()) {
-                if (writtenLater.contains(nameOf(op))) {
-                    safe.set(i, Op.Result.failed(it.status(), it.code(), it.detail(), null));
-                }
-            } else if (op.isWrite() && (it.succeeded() || isWorthARetry(it.status()))) {
+            boolean isNew = retry != null && retry.lacksReservation();
+            boolean isRound = retry != null && op.isWrite() && !op.isPlainWrite();
+            if ((isNew && writtenLater.contains(nameOf(op))) || (isRound && storedLater.contains(nameOf(op)))) {
+                safe.set(i, Op.Result.failed(it.status(), it.code(), it.detail(), null));
+            } else if (!isNew && op.isWrite() && (it.succeeded() || isWorthARetry(it.status()))) {
                 writtenLater.add(nameOf(op));
+            }
+            if (op.isWrite() && it.succeeded()) {
+                storedLater.add(nameOf(op));
             }
         }
         return List.copyOf(safe);

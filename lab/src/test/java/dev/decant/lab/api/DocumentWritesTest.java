@@ -15,7 +15,9 @@ import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.port.Aside;
+import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.rounds.Condition;
@@ -39,6 +41,7 @@ import dev.decant.sim.store.CallOutcome;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -274,6 +277,30 @@ class DocumentWritesTest {
         assertThatThrownBy(
                 () -> world.await(two.write(TABLE, KEY, expiring, reservation, () -> true, new WriteOrder())));
         assertThat(Duration.ofNanos(world.timeline().now() - began)).isGreaterThan(Duration.ofMillis(95));
+    }
+
+    @Test
+    void largeRowsDoNotPileUpBehindASilentMirror() {
+        world.await(one.documents().put(TABLE, KEY, ("{\"x\":\"" + "x".repeat(1_000_000) + "\"}").getBytes(UTF_8)));
+        Ports ports = portsOf(fast);
+        world.await(fast.ask(role -> role.tables().create("mirror", "cold", 1, Optional.empty(), "test")));
+        world.runFor(Duration.ofMinutes(1));
+        LiveSet both = new LiveSet(
+                ports,
+                Stream.of(TABLE, TableRef.named("mirror"))
+                        .map(it -> world.await(one.documents().views().hold(it))
+                                .view()
+                                .live()
+                                .get(0))
+                        .toList());
+        world.nodes()
+                .nodesOf("cold", 0)
+                .forEach(it -> it.machine().pause(Duration.ofMinutes(1).toNanos()));
+
+        List<Throwable> failures = world.await(Async.map(
+                Collections.nCopies(40, KEY), key -> both.read(key).handle((row, failure) -> Async.cause(failure))));
+
+        assertThat(failures).filteredOn(Overloaded.class::isInstance).hasSize(14);
     }
 
     @Test

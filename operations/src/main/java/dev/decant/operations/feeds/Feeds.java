@@ -66,7 +66,13 @@ public final class Feeds {
 
     /** It covers the writes that begin once this is done. A repeat changes nothing. */
     public CompletableFuture<Feed> create(String name, String tablePrefix) {
+        return create(name, tablePrefix, () -> {});
+    }
+
+    /** @param requireWanted runs once the name has been looked up, and may refuse by throwing */
+    public CompletableFuture<Feed> create(String name, String tablePrefix, Runnable requireWanted) {
         return store.find(name)
+                .whenComplete((named, failure) -> requireWanted.run())
                 .thenCompose(named -> named.feed().isPresent()
                         ? completedFuture(named)
                         : begin(named, new Feed(name, loop.random().nextLong(), tablePrefix)))
@@ -149,7 +155,7 @@ public final class Feeds {
             }
             return end != null
                     ? completedFuture(start)
-                    : logs.present(group, seat)
+                    : logs.readable(group, seat)
                             .thenApply(marks -> start.raise(
                                     marks.body().vector(), marks.from().seat()));
         });

@@ -10,6 +10,7 @@ import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
 import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Amendments;
@@ -61,6 +62,7 @@ public final class Documents {
     private final Catalog catalog;
     private final SiteRegistry sites;
     private final LeaseGuard guard;
+    private final WaitingRows waiting = new WaitingRows();
 
     public Documents(
             Ports ports,
@@ -407,7 +409,7 @@ public final class Documents {
                 .exceptionallyCompose(failure -> {
                     // Once the row may have been stored, this is no refusal.
                     Throwable cause = Async.cause(failure);
-                    Throwable told = sent[0] && cause instanceof RequestRefused
+                    Throwable told = sent[0] && (cause instanceof RequestRefused || cause instanceof Overloaded)
                             ? new Unavailable("during the write: " + cause.getMessage())
                             : cause;
                     return CompletableFuture.failedFuture(told);
@@ -466,6 +468,6 @@ public final class Documents {
     }
 
     private LiveSet live(TableView view) {
-        return new LiveSet(ports, view);
+        return new LiveSet(ports, view, waiting);
     }
 }

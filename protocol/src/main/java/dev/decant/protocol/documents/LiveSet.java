@@ -29,17 +29,19 @@ public final class LiveSet {
     private final Ports ports;
     private final List<Storage> storages;
     private final long collected;
+    private final WaitingRows waiting;
 
-    public LiveSet(Ports ports, TableView view) {
-        this(ports, view.live(), view.markers().collected());
+    public LiveSet(Ports ports, TableView view, WaitingRows waiting) {
+        this(ports, view.live(), view.markers().collected(), waiting);
     }
 
     /** Of a table that has never collected its markers. */
     public LiveSet(Ports ports, List<Storage> storages) {
-        this(ports, storages, 0);
+        this(ports, storages, 0, new WaitingRows());
     }
 
-    private LiveSet(Ports ports, List<Storage> storages, long collected) {
+    private LiveSet(Ports ports, List<Storage> storages, long collected, WaitingRows waiting) {
+        this.waiting = waiting;
         this.ports = ports;
         this.storages = storages;
         this.collected = collected;
@@ -61,21 +63,21 @@ public final class LiveSet {
         if (storages.size() == 1) {
             return ports.rows().read(storages.get(0), key);
         }
-        return Async.map(asked(), storage -> ports.rows().read(storage, key))
-                .thenApply(found -> found.stream().flatMap(Optional::stream).reduce(Row::merge));
+        return readEach(key)
+                .thenApply(found -> found.stream().flatMap(List::stream).reduce(Row::merge));
     }
 
     public CompletableFuture<Optional<Row>> read(Key key) {
         if (storages.size() == 1) {
             return newest(key).thenApply(found -> found.map(row -> CorruptRow.check(storages.get(0), row)));
         }
-        return Async.map(
-                        asked(),
-                        storage -> ports.rows()
-                                .read(storage, key)
-                                .thenApply(found -> found.stream().toList()))
+        return readEach(key)
                 .thenCompose(this::reconcile)
                 .thenApply(rows -> rows.stream().findFirst());
+    }
+
+    private CompletableFuture<List<List<Row>>> readEach(Key key) {
+        return waiting.readEach(asked(), storage -> ports.rows().read(storage, key));
     }
 
     /** The storages share one order, so their pages merge up to where the shortest ends. */

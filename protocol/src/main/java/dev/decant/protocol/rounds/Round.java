@@ -7,6 +7,7 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.documents.WaitingRows;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
@@ -51,7 +52,17 @@ final class Round {
     }
 
     /** What all rounds of a process share. */
-    record Setting(Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views, Aside aside) {}
+    record Setting(
+            Ports ports,
+            ProtocolLimits limits,
+            BallotStore ballots,
+            TableViews views,
+            Aside aside,
+            WaitingRows waiting) {
+        LiveSet live(TableViews.Held held) {
+            return new LiveSet(ports, held.view(), waiting);
+        }
+    }
 
     private final Setting setting;
     private final BallotStore ballots;
@@ -94,7 +105,7 @@ final class Round {
         this.record = turn.record();
         this.turn = turn;
         this.held = held;
-        this.live = new LiveSet(setting.ports, held.view());
+        this.live = setting.live(held);
         this.site = site;
         this.share = share;
         this.beganNanos = setting.ports.loop().nanos();

@@ -6,8 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.documents.WaitingRows;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.Overloaded;
@@ -47,7 +47,7 @@ public final class Rounds {
     public Rounds(
             Ports ports, ProtocolLimits limits, BallotStore ballots, TableViews views, SiteCounts counts, Aside aside) {
         this.counts = counts;
-        this.setting = new Round.Setting(ports, limits, ballots, views, aside);
+        this.setting = new Round.Setting(ports, limits, ballots, views, aside, new WaitingRows());
         this.room = new RoundRoom(ports.loop(), limits.bytesInRounds());
         this.loop = ports.loop();
         this.ballots = ballots;
@@ -75,18 +75,16 @@ public final class Rounds {
         Petition petition = new Petition(change, id, isWanted, loop.nanos());
         return setting.views()
                 .hold(table)
-                .thenCompose(held -> new LiveSet(setting.ports(), held.view())
-                        .requireMerging()
-                        .thenCompose(merges -> {
-                            Line line = lines.computeIfAbsent(
-                                    new Subject(
-                                            table.name(),
-                                            held.view().incarnation(),
-                                            held.view().key(key)),
-                                    Line::new);
-                            line.add(petition, held);
-                            return petition.answer;
-                        }));
+                .thenCompose(held -> setting.live(held).requireMerging().thenCompose(merges -> {
+                    Line line = lines.computeIfAbsent(
+                            new Subject(
+                                    table.name(),
+                                    held.view().incarnation(),
+                                    held.view().key(key)),
+                            Line::new);
+                    line.add(petition, held);
+                    return petition.answer;
+                }));
     }
 
     /** Deletes the document if its deadline is of that site, and no later. */

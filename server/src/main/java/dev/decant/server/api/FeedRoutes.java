@@ -5,6 +5,7 @@ import dev.decant.operations.feeds.FeedAck;
 import dev.decant.operations.feeds.FeedPage;
 import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.operations.feeds.Feeds;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Row;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.access.Role;
@@ -90,16 +91,29 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
         String name = nameIn(call);
         String prefix = call.body(Creation.class).tablePrefix();
         requireCovers(call, prefix);
-        return feeds.create(name, prefix).thenApply(feed -> Reply.json(200, Shown.of(feed)));
+        return call.caller()
+                .hearOut()
+                .thenCompose(heard -> feeds.create(name, prefix, () -> requireConnected(call)))
+                .thenApply(feed -> Reply.json(200, Shown.of(feed)));
     }
 
     private CompletableFuture<Reply> delete(ApiCall call) {
         String name = nameIn(call);
-        return feeds.delete(name, feed -> {
+        return call.caller()
+                .hearOut()
+                .thenCompose(heard -> feeds.delete(name, feed -> {
+                    requireConnected(call);
                     requireCovers(call, feed.tablePrefix());
                     return call.query("id").map(Shown.of(feed).id()::equals).orElse(true);
-                })
+                }))
                 .thenApply(deleted -> Reply.json(200, Map.of("name", name)));
+    }
+
+    /** A client that has hung up may since have deleted the feed, or made it anew. */
+    private static void requireConnected(ApiCall call) {
+        if (!call.caller().isConnected()) {
+            throw Unavailable.hungUp();
+        }
     }
 
     private CompletableFuture<Reply> readAhead(ApiCall call) {

@@ -75,6 +75,20 @@ public final class GroupLogs {
                         any -> true));
     }
 
+    /** The same, once a quorum has all that that replica has. A read that begins later shows whatever lies within those marks. */
+    public CompletableFuture<Answer<ReplicaCalls.Marks>> readable(long group, int seat) {
+        return present(group, seat)
+                .thenCompose(marks -> quorums.askAll(
+                                group,
+                                site(),
+                                ReplicaCalls.COVER,
+                                new ReplicaCalls.Cover(
+                                        marks.body().vector(),
+                                        List.of(),
+                                        limits.callTimeout().dividedBy(2)))
+                        .thenApply(quorum -> marks));
+    }
+
     /** The answer is {@linkplain LogCalls.Entries#isTooLate too late} only if all replicas that answer say so, and they are most of the site's. */
     public CompletableFuture<Answer<LogCalls.Entries>> entries(long group, int seat, LogCalls.AskEntries ask) {
         return askAny(group, seat, LogCalls.ENTRIES, ask, entries -> !entries.isTooLate());
