@@ -304,6 +304,17 @@ class DocumentWritesTest {
     }
 
     @Test
+    void noReservationIsSignedWithAnEpochThatMayBeClosed() {
+        world.await(reserve(two));
+        world.runFor(Duration.ofMinutes(30));
+        world.backend()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(it -> call.toString().contains("counts")));
+
+        assertThatThrownBy(() -> world.await(reserve(two)));
+    }
+
+    @Test
     void aWriteNeedsNoCatalogWhileItsLeaseHolds() {
         world.await(two.write(TABLE, KEY, DOCUMENT, null, () -> true));
         world.nodes().killRing(Backend.CATALOG, 0);

@@ -61,10 +61,10 @@ public final class RoundClient {
             @Override
             public void isBeyondTheLimit(Trio trio) {
                 long now = world.timeline().now();
-                allExcusedSince =
-                        Group.isOfBallots(trio.group()) || world.backend().isAbandoned(trio.site())
-                                ? Math.min(allExcusedSince, now)
-                                : allExcusedSince;
+                allExcusedSince = (Group.isOfBallots(trio.group()) && trio.hasOldDisk())
+                                || world.backend().isAbandoned(trio.site())
+                        ? Math.min(allExcusedSince, now)
+                        : allExcusedSince;
                 checker.tables().stream()
                         .filter(it -> checker.excessesOf(it) > 0)
                         .forEach(it -> excusedSince.putIfAbsent(it, now));

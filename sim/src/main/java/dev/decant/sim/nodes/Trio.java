@@ -8,9 +8,11 @@ import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -27,6 +29,7 @@ public final class Trio {
     private final int site;
     private final List<Member> members = new ArrayList<>();
     private final List<Witness> witnesses = new ArrayList<>();
+    private final Set<Member> emptied = new HashSet<>();
     private boolean isBroken;
 
     private boolean hasVoted;
@@ -59,6 +62,11 @@ public final class Trio {
     /** A quorum of its seats has lost data, and not all have joined since. That is beyond what the store promises to survive. */
     public boolean isBroken() {
         return isBroken;
+    }
+
+    /** Whether one of its lost disks is an old copy, which may look as if it had only lost its power. */
+    public boolean hasOldDisk() {
+        return members.stream().anyMatch(it -> it.hasLostData && !emptied.contains(it));
     }
 
     public IntStream votingSeats() {
@@ -168,6 +176,11 @@ public final class Trio {
 
     void lost(Member member) {
         member.hasLostData = true;
+        if (member.folder().image().equals(DiskImage.EMPTY)) {
+            emptied.add(member);
+        } else {
+            emptied.remove(member);
+        }
         isBroken |= !survives(other -> false);
         if (isBroken) {
 
@@ -177,6 +190,7 @@ public final class Trio {
 
     void joined(Member member) {
         member.hasLostData = false;
+        emptied.remove(member);
         member.isAdmitted = true;
         member.owesJoin = false;
         hasVoted = true;
