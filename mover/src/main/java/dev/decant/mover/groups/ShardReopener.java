@@ -5,8 +5,10 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.documents.LostWrites;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.TransferCalls;
 import java.util.List;
@@ -52,7 +54,9 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                 .thenCompose(whole -> whole.stream()
                                 .anyMatch(it -> it.id().equals(shard.storage()) || !losses.isNeededFor(incarnation, it))
                         ? CompletableFuture.completedFuture(false)
-                        : losses.accept(shard)
+                        : new LostWrites(replicas.store().metadata())
+                                .recordIn(Group.nameOf(shard.group()))
+                                .thenCompose(recorded -> losses.accept(shard))
                                 .thenCompose(accepted -> whole.isEmpty() && mayOpen ? open(table, shard) : Async.done())
                                 .thenApply(done -> true));
     }

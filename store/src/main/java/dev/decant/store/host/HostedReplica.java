@@ -1,5 +1,6 @@
 package dev.decant.store.host;
 
+import dev.decant.protocol.documents.LostWrites;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
@@ -103,6 +104,11 @@ final class HostedReplica implements Roster {
     public CompletableFuture<Void> admit() {
         owesAdmission = true;
         return store.directory().record(self.admit()).thenRun(() -> owesAdmission = false);
+    }
+
+    @Override
+    public CompletableFuture<Void> recordLoss() {
+        return new LostWrites(store.metadata()).recordIn(Group.nameOf(group.id()));
     }
 
     @Override

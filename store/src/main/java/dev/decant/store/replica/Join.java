@@ -76,7 +76,9 @@ final class Join {
                     missed.addAll(met.fills());
                 }))
                 .thenCompose(met -> recordMissedShards())
-                .thenCompose(met -> isInDoubt() ? remains.takeBack().thenCompose(taken -> lookFurther()) : Async.done())
+                .thenCompose(met -> isInDoubt()
+                        ? remains.takeBack().thenCompose(taken -> lookFurther()).thenCompose(looked -> recordAnyLoss())
+                        : Async.done())
                 .thenRun(this::requireQuorums)
                 .thenCompose(agreed ->
                         core.context().isAdmitted(view) && !core.roster().owesAdmission()
@@ -262,7 +264,7 @@ final class Join {
         OtherSites voters = new OtherSites(core, links, follower, OtherSites.Need.TWO_VOTERS);
         return cover(voters)
                 .thenCompose(covered ->
-                        haveTwoDisksLostRows() ? isInUse(voters.heard()) : CompletableFuture.completedFuture(false))
+                        disksThatLostRows() >= 2 ? isInUse(voters.heard()) : CompletableFuture.completedFuture(false))
                 .thenCompose(mayLack -> mayLack
                         ? cover(new OtherSites(core, links, follower, OtherSites.Need.EVERY_REPLICA))
                         : Async.done());
@@ -278,7 +280,19 @@ final class Join {
                 .thenApply(all -> state.shardCount() > 0 || all.stream().anyMatch(it -> !it.isEmpty()));
     }
 
-    private boolean haveTwoDisksLostRows() {
+    /** Before it votes, so that nobody takes what the group lacks for something that never was. */
+    private CompletableFuture<Void> recordAnyLoss() {
+        long group = core.state().group();
+        if (disksThatLostRows() < Math.min(2, core.roster().group().seats())) {
+            return Async.done();
+        }
+        if (Group.isCatalog(group)) {
+            return Group.isOfBallots(group) ? BallotKeeper.recordLoss(core) : Async.done();
+        }
+        return isInUse(List.of()).thenCompose(isInUse -> isInUse ? core.roster().recordLoss() : Async.done());
+    }
+
+    private long disksThatLostRows() {
         ReplicaState state = core.state();
         Stream<LossSigns> own =
                 state
@@ -287,9 +301,8 @@ final class Join {
                         .filter(it -> core.context().isAdmitted(core.roster().group()))
                         .stream();
         return Stream.concat(own, signs.stream())
-                        .filter(it -> it.showLoss(state.vector()))
-                        .count()
-                >= 2;
+                .filter(it -> it.showLoss(state.vector()))
+                .count();
     }
 
     private CompletableFuture<Void> cover(OtherSites sites) {

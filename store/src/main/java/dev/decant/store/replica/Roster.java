@@ -18,6 +18,9 @@ public interface Roster {
     /** Done once the catalog has the fact that this holder is admitted. */
     CompletableFuture<Void> admit();
 
+    /** Done once the catalog has the fact that the group may have lost writes. */
+    CompletableFuture<Void> recordLoss();
+
     /** The group's other sites that are not known to be retired. */
     List<String> otherSites();
 

@@ -294,6 +294,11 @@ final class TestGroup implements GroupViews {
         }
 
         @Override
+        public CompletableFuture<Void> recordLoss() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
         public CompletableFuture<Void> admit() {
             group = group.merge(List.of(self.admit()));
             return Async.done();
