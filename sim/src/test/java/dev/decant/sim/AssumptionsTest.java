@@ -70,6 +70,25 @@ class AssumptionsTest {
         assumeFalse(told.contains("{\"id\":1}"), "expected to fail: a patch keeps the root that it found");
     }
 
+    @Test
+    void aPatchIsNotAppliedAgainAfterItsBallotsGotOldDisks() {
+        String told = tell(BEFORE + """
+                doc put k
+                doc patch k reserved mine
+                wait 1s
+                copy-disks catalog in east
+                doc try mine
+                put-back
+                await nodes
+                wait 1m
+                doc try mine
+                end
+                """);
+
+        assertThat(told).contains("doc try mine\n  ok\nput-back");
+        assumeFalse(told.contains("doc try mine\n  ok\nend"), "expected to fail: old disks leave no sign");
+    }
+
     private static String tell(String story) {
         return SafeguardRemover.all().tell(story, 1, null);
     }

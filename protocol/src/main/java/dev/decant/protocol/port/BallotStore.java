@@ -45,7 +45,7 @@ public interface BallotStore {
     record Turn(Key record, long ticket, long greatest, long sealed) {}
 
     /** @param closed as of after the rows were read */
-    record Looked(List<Row> rows, long closed, long loss) {}
+    record Looked(List<Row> rows, long closed) {}
 
     /** @param sites all that there have been, in the order of their permanent numbers */
     record Cluster(long id, List<String> sites, int ownSite) {}
@@ -88,6 +88,9 @@ public interface BallotStore {
      * @param ending is given the least that will do, and gives one that no earlier ballot or request is above
      */
     CompletableFuture<Void> reopen(LongFunction<CompletableFuture<Long>> ending);
+
+    /** Whether the record's group has lost ballots since it granted this one. */
+    CompletableFuture<Boolean> mayHaveLost(Key record, long ballot);
 
     /** In each group: seals the epochs up to this one, has each of their values that is not done finished, and closes them. */
     CompletableFuture<Void> close(long epoch, Function<Row, CompletableFuture<?>> finish);

@@ -164,8 +164,8 @@ final class Round {
         if (age < BallotStore.PROMISES_OUTLAST_A_LOSS.toNanos()) {
             return Async.done();
         }
-        return ballots.look(List.of(new Key(record.hash(), "none"))).thenAccept(looked -> {
-            if (looked.loss() != 0 || looked.closed() >= BallotStore.epochOf(ballot)) {
+        return ballots.mayHaveLost(record, ballot).thenAccept(mayBeLost -> {
+            if (mayBeLost) {
                 throw new Overtaken();
             }
         });

@@ -33,7 +33,7 @@ public final class BallotCalls {
     /** Of the row whose timestamp is the last closed epoch, and whose claim is the last sealed one. Both merge by maximum. */
     public static final Key EPOCHS = new Key(0, "epochs");
 
-    /** Of the row whose claim is the stamp of the last loss of ballots, and whose timestamp is that of the last one dealt with. */
+    /** Of the row whose timestamp is the last epoch that a loss of ballots has closed. It has a claim while a later loss awaits that. */
     public static final Key LOSSES = new Key(0, "losses");
 
     private BallotCalls() {}
@@ -72,10 +72,7 @@ public final class BallotCalls {
 
     public record Look(@Tag(1) List<Key> keys) {}
 
-    public record Looked(
-            @Tag(1) List<Row> rows,
-            @Tag(2) long closed,
-            @Tag(3) long loss) {}
+    public record Looked(@Tag(1) List<Row> rows, @Tag(2) long closed) {}
 
     /** Seals the epochs up to {@code sealed}, and then looks through a page of rows, forgetting those up to {@code forgotten}. */
     public record Sweep(

@@ -152,8 +152,19 @@ final class BallotGroups implements BallotStore {
                         quorum.stream()
                                 .mapToLong(it -> it.body().closed())
                                 .max()
-                                .orElseThrow(),
-                        quorum.stream().mapToLong(it -> it.body().loss()).max().orElseThrow()));
+                                .orElseThrow()));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> mayHaveLost(Key record, long ballot) {
+        return groupOf(record)
+                .thenCompose(group -> mark(group, BallotCalls.LOSSES))
+                .thenApply(losses -> losses.claim() != 0 || losses.micros() >= BallotStore.epochOf(ballot));
+    }
+
+    private CompletableFuture<Row> mark(long group, Key key) {
+        return look(group, List.of(key))
+                .thenApply(looked -> looked.rows().stream().reduce(Row.claiming(key, 0), Row::merge));
     }
 
     @Override
@@ -165,18 +176,16 @@ final class BallotGroups implements BallotStore {
 
     /** A proposer's own epoch is two above the sealed one. */
     private CompletableFuture<Void> reopen(long group, LongFunction<CompletableFuture<Long>> ending) {
-        return look(group, List.of(BallotCalls.EPOCHS)).thenCompose(looked -> {
-            long sealed = looked.rows().stream()
-                    .mapToLong(it -> it.head().greatestMicros())
-                    .reduce(0, Math::max);
-            return looked.loss() == 0
-                    ? Async.done()
-                    : ending.apply(sealed + 2)
-                            .thenCompose(epoch -> markClosed(group, epoch))
-                            .thenCompose(closed -> file(
-                                    group,
-                                    List.of(Row.deletion(BallotCalls.LOSSES, new Version(looked.loss(), DONE)))));
-        });
+        return mark(group, BallotCalls.LOSSES)
+                .thenCompose(losses -> losses.claim() == 0
+                        ? Async.done()
+                        : mark(group, BallotCalls.EPOCHS)
+                                .thenCompose(epochs ->
+                                        ending.apply(Math.max(epochs.head().greatestMicros() + 2, losses.claim() + 1)))
+                                .thenCompose(epoch -> markClosed(group, epoch)
+                                        .thenCompose(closed -> file(
+                                                group,
+                                                List.of(Row.deletion(BallotCalls.LOSSES, new Version(epoch, DONE)))))));
     }
 
     @Override

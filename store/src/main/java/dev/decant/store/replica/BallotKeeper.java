@@ -46,13 +46,17 @@ final class BallotKeeper {
     static CompletableFuture<Void> recordLoss(Core core) {
         Shard shard = Shard.ofBallots(core.state().group());
         Place losses = new Place(shard, BallotCalls.LOSSES);
-        return core.queue()
-                .submit(WriteQueue.Kind.CLIENT, List.of(losses), 0, commit -> {
-                    long stamp = Math.max(
-                            greatestOf(commit.row(losses)) + 1, core.loop().wallMicros());
-                    commit.write(shard, Row.claiming(BallotCalls.LOSSES, stamp), Origin.REPEATED);
-                })
-                .thenCompose(synced -> Async.sleep(core.loop(), BallotStore.PROMISES_OUTLAST_A_LOSS.multipliedBy(2)));
+        long shutUntil = core.nanos() + 2 * BallotStore.PROMISES_OUTLAST_A_LOSS.toNanos();
+        // A new cluster's disks are empty too, and its founder says so a moment later.
+        return Async.repeatWhile(
+                        () -> core.nanos() - shutUntil < 0 && !core.roster().isFirstRunEver(),
+                        () -> Async.sleep(core.loop(), core.limits().retryAfter()))
+                .thenCompose(waited -> core.roster().isFirstRunEver()
+                        ? Async.done()
+                        : core.queue().submit(WriteQueue.Kind.CLIENT, List.of(losses), 0, commit -> {
+                            Row loss = Row.claiming(BallotCalls.LOSSES, closedOf(commit.row(losses)) + 1);
+                            commit.write(shard, loss, Origin.REPEATED);
+                        }));
     }
 
     void serve(Handlers handlers) {
@@ -156,12 +160,9 @@ final class BallotKeeper {
     /** The epochs come last, so that they account for any row that has just been forgotten. */
     private CompletableFuture<BallotCalls.Looked> look(List<Key> keys) {
         return read(keys)
-                .thenCompose(rows -> read(List.of(BallotCalls.LOSSES))
-                        .thenCompose(lost -> read(List.of(BallotCalls.EPOCHS))
-                                .thenApply(marks -> new BallotCalls.Looked(
-                                        rows,
-                                        closedOf(marks.stream().findFirst()),
-                                        lost.isEmpty() ? 0 : lost.get(0).claim()))));
+                .thenCompose(rows -> read(List.of(BallotCalls.EPOCHS))
+                        .thenApply(marks -> new BallotCalls.Looked(
+                                rows, closedOf(marks.stream().findFirst()))));
     }
 
     private CompletableFuture<List<Row>> read(List<Key> keys) {
