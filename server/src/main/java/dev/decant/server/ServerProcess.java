@@ -147,7 +147,12 @@ public final class ServerProcess {
         FirstToken firstToken = new FirstToken(
                 loop, ports.metadata(), config.site() + "/" + config.name(), config.bootstrapTokenSha256());
         Tokens tokens = new Tokens(
-                loop, ports.metadata(), new SecureRandom(), config.bootstrapTokenSha256(), firstToken::stands);
+                loop,
+                store::micros,
+                ports.metadata(),
+                new SecureRandom(),
+                config.bootstrapTokenSha256(),
+                firstToken::stands);
         Authorizer authorizer =
                 new Authorizer(loop, config.site(), config.name(), tokens, new AuditLog(loop, ports.metadata()));
         SiteReports reports = new SiteReports(

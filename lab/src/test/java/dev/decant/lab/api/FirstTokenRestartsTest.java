@@ -85,7 +85,13 @@ class FirstTokenRestartsTest {
         FirstToken first = new FirstToken(ports.loop(), ports.metadata(), process, digest);
         first.start();
         world.runFor(Duration.ofSeconds(5));
-        return new Tokens(ports.loop(), ports.metadata(), ports.loop().random(), digest, first::stands);
+        return new Tokens(
+                ports.loop(),
+                ports.loop()::wallMicros,
+                ports.metadata(),
+                ports.loop().random(),
+                digest,
+                first::stands);
     }
 
     private boolean admits(Tokens tokens, String secret) {

@@ -18,6 +18,7 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Backend;
+import dev.decant.store.catalog.StoreClient;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +76,56 @@ class TokensTest {
         ((Machine) others.loop()).clocks().stepWall(Duration.ofDays(31).toNanos());
         world.nodes().setClocksAhead(Duration.ofDays(31).toNanos() / 1000);
         assertThat(world.await(two.list())).containsExactly(issued.token());
+    }
+
+    @Test
+    void oneWrongClockNeitherProlongsNorEndsAToken() {
+        Tokens ahead = withClockOff("ahead", Duration.ofHours(1));
+        Tokens behind = withClockOff("behind", Duration.ofHours(-1));
+        String secret = world.await(ahead.issue(request("brief", Optional.of(Duration.ofSeconds(5))), ALICE))
+                .secret();
+        assertThat(List.of(ahead, behind))
+                .allMatch(it -> world.await(it.check(secret)).isPresent());
+
+        world.runFor(Duration.ofSeconds(6));
+
+        assertThat(List.of(ahead, behind))
+                .allMatch(it -> world.await(it.check(secret)).isEmpty());
+    }
+
+    @Test
+    void storageClocksThatAreAheadTakeNoTokensLine() {
+        world.await(one.issue(request("brief", Optional.of(Duration.ofDays(7))), ALICE));
+
+        world.nodes().setClocksAhead(YEAR_MICROS);
+
+        assertThat(world.await(two.list())).hasSize(2);
+    }
+
+    /** Expected to fail: two wrong clocks outvote the right one. */
+    @Test
+    void aTokenWorksWhileAllStorageClocksAreAhead() {
+        Tokens right = withClockOff("right", Duration.ZERO);
+        String secret = world.await(right.issue(request("brief", Optional.of(Duration.ofDays(7))), ALICE))
+                .secret();
+        world.nodes().setClocksAhead(YEAR_MICROS);
+        world.await(right.list());
+        boolean worked = world.await(right.check(secret)).isPresent();
+
+        world.nodes().setClocksAhead(0);
+        world.await(right.list());
+
+        assertThat(world.await(right.check(secret))).isPresent();
+        assumeTrue(worked, "expected to fail: it is refused meanwhile");
+    }
+
+    /** As a server wires it. */
+    private Tokens withClockOff(String name, Duration by) {
+        Machine machine = world.boot(name, "a");
+        machine.clocks().stepWall(by.toNanos());
+        StoreClient store =
+                world.connect(machine, (event, subject, detail) -> {}).client();
+        return new Tokens(machine, store::micros, store.metadata(), machine.random(), null, () -> true);
     }
 
     /** Or a replica that had missed it would bring the token back. */

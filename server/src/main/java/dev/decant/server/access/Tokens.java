@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ public final class Tokens {
     public record Revoked(Token token, boolean everywhere) {}
 
     private final ProtocolLoop loop;
+    private final LongSupplier micros;
     private final MetadataStore metadata;
     private final byte @Nullable [] bootstrapDigest;
     private final BooleanSupplier bootstrapStands;
@@ -96,24 +98,27 @@ public final class Tokens {
     private boolean packing;
     private Set<CompletableFuture<Void>> waiting = new LinkedHashSet<>();
 
-    /** With a first token that needs no word from the catalog. */
+    /** By the loop's own clock, and with a first token that needs no word from the catalog. */
     public Tokens(ProtocolLoop loop, MetadataStore metadata, RandomGenerator random, @Nullable String bootstrapSha256) {
-        this(loop, metadata, random, bootstrapSha256, () -> true);
+        this(loop, loop::wallMicros, metadata, random, bootstrapSha256, () -> true);
     }
 
     /**
+     * @param micros the time by which tokens expire, which no single wrong clock may move
      * @param random makes the secrets, so it is a secure one in all but tests
      * @param bootstrapSha256 may be null, once other operators' tokens exist
      * @param bootstrapStands see {@link FirstToken#stands}
      */
     public Tokens(
             ProtocolLoop loop,
+            LongSupplier micros,
             MetadataStore metadata,
             RandomGenerator random,
             @Nullable String bootstrapSha256,
             BooleanSupplier bootstrapStands) {
         this.bootstrapStands = bootstrapStands;
         this.loop = loop;
+        this.micros = micros;
         this.metadata = metadata;
         this.random = random;
         this.bootstrapDigest = bootstrapSha256 == null ? null : HexFormat.of().parseHex(bootstrapSha256);
@@ -155,11 +160,25 @@ public final class Tokens {
     }
 
     public CompletableFuture<List<Token>> list() {
-        return readSoon().thenApply(read -> List.copyOf(byDigest.values()));
+        return readSoon()
+                .thenApply(read -> byDigest.values().stream()
+                        .filter(it -> it.revoked() || !isLongExpired(it))
+                        .toList());
+    }
+
+    /** Such a token may be packed as a revoked one, which is for good. So this server's own clock must agree. */
+    private boolean isLongExpired(Token token) {
+        Instant earlier = Instant.ofEpochMilli(Math.min(micros.getAsLong(), loop.wallMicros()) / 1000);
+        return token.expiresAt() != null && token.expiresAt().isBefore(earlier.minus(LISTED_AFTER_EXPIRY));
     }
 
     /** It writes and then reads, so of two that race for a name at least one sees the other, and revokes itself. */
     public CompletableFuture<Issued> issue(Request request, Grant issuer) {
+        return readSoon().thenCompose(read -> issueAfterRead(request, issuer));
+    }
+
+    /** The read has also brought the replicas' clocks. */
+    private CompletableFuture<Issued> issueAfterRead(Request request, Grant issuer) {
         byte[] bits = new byte[32];
         random.nextBytes(bits);
         String secret = MARK + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
@@ -175,9 +194,8 @@ public final class Tokens {
                 issuer.actor(),
                 request.lifetime().map(now::plus).orElse(null),
                 false);
-        return readSoon()
-                .thenRun(() -> requireRoomFor(token))
-                .thenCompose(free -> store(digest, ISSUED, token))
+        requireRoomFor(token);
+        return store(digest, ISSUED, token)
                 .thenCompose(stored -> settleAll())
                 .thenCompose(everywhere -> (everywhere ? packRevoked() : Async.done()).thenApply(packed -> everywhere))
                 .thenCompose(everywhere -> isNameTaken(token)
@@ -203,7 +221,7 @@ public final class Tokens {
     /** The lines are erased only once every site has what replaces them, or one could come back there as it was issued. */
     private CompletableFuture<Void> packRevoked() {
         List<String> revoked = byDigest.entrySet().stream()
-                .filter(token -> token.getValue().revoked())
+                .filter(token -> token.getValue().revoked() || isLongExpired(token.getValue()))
                 .map(Map.Entry::getKey)
                 .sorted()
                 .limit(RevokedTokens.PER_LINE)
@@ -274,13 +292,9 @@ public final class Tokens {
                 .thenCompose(everywhere -> readSoon().thenApply(read -> everywhere));
     }
 
-    /** An expired token makes room in the end. A revocation stays, or a storage node's clock could end it before the issue. */
+    /** No line has an end, or the storage nodes' clocks could take a valid token or a revocation for good. */
     private CompletableFuture<Void> store(String digest, long stamp, Token token) {
-        MetadataPartition partition = stamp == REVOKED || token.expiresAt() == null
-                ? PARTITION
-                : PARTITION.keptFor(
-                        Duration.between(token.createdAt(), token.expiresAt()).plus(LISTED_AFTER_EXPIRY));
-        return metadata.write(partition, List.of(new MetadataRow(digest, stamp, encode(token))));
+        return metadata.write(PARTITION, List.of(new MetadataRow(digest, stamp, encode(token))));
     }
 
     private Optional<Grant> grantOf(String digest) {
@@ -290,7 +304,7 @@ public final class Tokens {
     }
 
     private Instant now() {
-        return Instant.ofEpochMilli(loop.wallMicros() / 1000);
+        return Instant.ofEpochMilli(micros.getAsLong() / 1000);
     }
 
     /** Joins only a read that has not begun: one under way may be too old to show a token issued just now. */
