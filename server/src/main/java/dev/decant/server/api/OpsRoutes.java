@@ -46,6 +46,10 @@ public record OpsRoutes(
             call.require(Role.OPERATOR);
         }
         return parser.run(call.body().length, () -> BatchOp.parseAll(call))
+                .thenApply(ops -> {
+                    call.expectOps(ops.size());
+                    return ops;
+                })
                 .thenCompose(ops -> imports.admit(
                                 call.grant().actor(),
                                 ops.stream().filter(BatchOp::isWrite).count(),

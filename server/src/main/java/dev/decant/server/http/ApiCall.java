@@ -148,6 +148,11 @@ public final class ApiCall {
         return exchange.problemOf(failure, true);
     }
 
+    /** Takes a batch's ops from its token's rate before any is carried out, or refuses it. */
+    public void expectOps(int ops) {
+        exchange.confirmRate(ops);
+    }
+
     /** A batch gets a 200 whatever becomes of its ops, so the metrics are told of each. Name its table if it succeeded. */
     public void countOp(int status, @Nullable String table, long bytes) {
         exchange.countOp(status, table, bytes);

@@ -209,6 +209,7 @@ final class HttpExchange {
 
     private CompletableFuture<Reply> answer(ApiCall call) {
         route.requireRoomFor(received, target);
+        confirmRate(1);
         if (listener.routes().isKnown(route)) {
             UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
         }
@@ -218,6 +219,12 @@ final class HttpExchange {
                         () -> route.isOperatorAction()
                                 ? listener.authorizer().answerOnRecord(this, call)
                                 : route.handler().answer(call));
+    }
+
+    void confirmRate(long leastCost) {
+        if (use != null) {
+            use.confirm(leastCost);
+        }
     }
 
     void countOp(int status, @Nullable String ofTable, long bytes) {
@@ -299,7 +306,8 @@ final class HttpExchange {
     private void send(Reply reply) {
         if (use != null) {
             use.end(reply.status(), table, received + sentInParts + reply.body().readableBytes());
-        } else if (reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+        }
+        if (use == null ? reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code() : use.wasOverRate()) {
             listener.countOverRate();
         }
         enter(Phase.SENDING);

@@ -69,20 +69,33 @@ public final class TokenShares {
     Use admit(Grant grant, Route.Lane lane) {
         Account account = accountOf(grant);
         long guess = lane == Route.Lane.MANY_DOCUMENTS ? account.usualCost : 1;
-        if (account.allowance != null) {
-            long wait = account.allowance.secondsToWait(loop.nanos());
-            if (wait > 0) {
-                ledger.token(grant.actor(), 0, 0, 1);
-                throw new Problem(
-                                429,
-                                "rate-limited",
-                                "this token is over its %d requests a second: send it again in %d s"
-                                        .formatted(grant.rate(), wait))
-                        .retryAfter(wait);
-            }
-            account.allowance.spend(guess);
+        long wait = charge(account, guess);
+        if (wait > 0) {
+            ledger.token(grant.actor(), 0, 0, 1);
+            throw overRate(grant, wait);
         }
-        return new Use(grant.actor(), account, lane, guess);
+        return new Use(grant, account, lane, guess);
+    }
+
+    /** Gives 0, or takes nothing and gives the seconds to wait. */
+    private long charge(Account account, long cost) {
+        if (account.allowance == null) {
+            return 0;
+        }
+        long wait = account.allowance.secondsToWait(loop.nanos());
+        if (wait == 0) {
+            account.allowance.spend(cost);
+        }
+        return wait;
+    }
+
+    private static Problem overRate(Grant grant, long wait) {
+        return new Problem(
+                        429,
+                        "rate-limited",
+                        "this token is over its %d requests a second: send it again in %d s"
+                                .formatted(grant.rate(), wait))
+                .retryAfter(wait);
     }
 
     private Account accountOf(Grant grant) {
@@ -132,15 +145,16 @@ public final class TokenShares {
 
     /** One request that was admitted. */
     final class Use {
-        private final String actor;
+        private final Grant grant;
         private final Account account;
         private final Route.Lane lane;
-        private final long guess;
+        private long guess;
         private WorkWindow.@Nullable Turn turn;
         private long ops;
+        private boolean wasOverRate;
 
-        private Use(String actor, Account account, Route.Lane lane, long guess) {
-            this.actor = actor;
+        private Use(Grant grant, Account account, Route.Lane lane, long guess) {
+            this.grant = grant;
             this.account = account;
             this.lane = lane;
             this.guess = guess;
@@ -152,6 +166,28 @@ public final class TokenShares {
             }
             turn = account.window.enter(guess, sharesServer(account));
             return turn.due();
+        }
+
+        /**
+         * Admits a scan or a batch again as its work begins. Those that came in beside it on a low guess may have left a debt by now.
+         *
+         * @param leastCost as far as it is known
+         */
+        void confirm(long leastCost) {
+            if (lane == Route.Lane.MANY_DOCUMENTS && account.allowance != null) {
+                long cost = Math.max(guess, leastCost);
+                account.allowance.spend(-guess);
+                long wait = charge(account, cost);
+                wasOverRate = wait > 0;
+                guess = wasOverRate ? 0 : cost;
+                if (wasOverRate) {
+                    throw overRate(grant, wait);
+                }
+            }
+        }
+
+        boolean wasOverRate() {
+            return wasOverRate;
         }
 
         /** @param table null unless the op has shown that it exists */
@@ -177,7 +213,7 @@ public final class TokenShares {
                 account.usualCost = (account.usualCost + cost) / 2;
             }
             if (isOnDocuments()) {
-                ledger.token(actor, requests, wasRefused ? 0 : bytes, wasRefused ? 1 : 0);
+                ledger.token(grant.actor(), requests, wasRefused ? 0 : bytes, wasRefused ? 1 : 0);
                 if (table != null && status == 200) {
                     ledger.table(table, bytes);
                 }

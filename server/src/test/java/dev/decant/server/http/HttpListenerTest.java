@@ -73,6 +73,11 @@ class HttpListenerTest {
                 })
                 .in(Route.Lane.MANY_DOCUMENTS);
         routes.getWithoutToken("/page", call -> completedFuture(Reply.of(200, "text/plain", new byte[HEAP_BYTES / 2])));
+        routes.post(
+                        "/ahead",
+                        Role.READER,
+                        call -> completedFuture(Reply.of(200, "text/plain", new byte[HEAP_BYTES / 2])))
+                .in(Route.Lane.WAITING);
         routes.get("/stall", Role.READER, call -> {
             waiting.release();
             release.join();
@@ -452,6 +457,15 @@ class HttpListenerTest {
             assertThat(slow.send(page).receiveHead().status()).isEqualTo(200);
             assertThat(ask(page).status()).isEqualTo(429);
             assertThat(ask(get("/name/x")).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void anUnreadAnswerToAPostThatOnlyReadsTakesRoom() throws IOException {
+        String page = "POST /ahead HTTP/1.1\r\n" + TOKEN + "\r\n";
+        try (RawClient slow = new RawClient(address)) {
+            assertThat(slow.send(page).receiveHead().status()).isEqualTo(200);
+            assertThat(ask(page).status()).isEqualTo(429);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.decant.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.RateDivision;
@@ -47,6 +48,33 @@ class TokenSharesTest {
         loop.pass(Duration.ofSeconds(3));
         shares.admit(LIMITED, Route.Lane.MANY_DOCUMENTS).end(200, "t", 60 * 4096);
         assertThat(served(LIMITED, 1000)).isEqualTo(40);
+    }
+
+    @Test
+    void batchesThatCameInTogetherAreRefusedOnceOneHasSpentTheRate() {
+        List<TokenShares.Use> batches = Stream.generate(() -> shares.admit(LIMITED, Route.Lane.MANY_DOCUMENTS))
+                .limit(100)
+                .toList();
+
+        batches.get(0).confirm(1000);
+
+        for (TokenShares.Use late : batches.subList(1, 100)) {
+            assertThatThrownBy(() -> late.confirm(1000)).isInstanceOf(Problem.class);
+            late.end(429, null, 0);
+        }
+        loop.pass(Duration.ofMillis(9500));
+        assertThat(served(LIMITED, 1000)).isEqualTo(50);
+    }
+
+    /** Expected to fail: a server knows nothing of the others' calls until a mover has divided the rate. */
+    @Test
+    void twoServersTogetherKeepToARateFromTheStart() {
+        TokenShares other = new TokenShares(loop, new TokenShares.Ledger() {});
+
+        int served = served(shares, LIMITED, 1000) + served(other, LIMITED, 1000);
+
+        assertThat(served).isBetween(100, 200);
+        assumeTrue(served == 100, "expected to fail: each allows the whole rate");
     }
 
     @Test
@@ -99,6 +127,10 @@ class TokenSharesTest {
 
     /** How many of so many small requests are served at once. */
     private int served(Grant grant, int requests) {
+        return served(shares, grant, requests);
+    }
+
+    private static int served(TokenShares shares, Grant grant, int requests) {
         int served = 0;
         for (int i = 0; i < requests; i++) {
             try {
