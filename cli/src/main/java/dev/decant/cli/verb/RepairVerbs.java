@@ -72,12 +72,12 @@ public final class RepairVerbs {
         session.show(new Repair(id, state), Repair::toString);
     }
 
-    @Command(description = "Serve the shards that every site has lost again, without their documents.")
+    @Command(description = "Serve the shards that every site has lost again: from an older copy, or else empty.")
     void reopen(
             @Parameters(paramLabel = "TABLE", description = "The table.") String table,
             @Mixin ChangeSession.Destructive change) {
         change.rehearse(() -> change.client().tables().get(table).execute());
-        if (change.proceedsTo("give up the documents of " + table + " that no site has any more")) {
+        if (change.proceedsTo("give up the writes to " + table + " that no site has any more")) {
             change.show(
                     new Reopened(table, change.client().repairs().reopen(table).execute()), Reopened::toString);
         }

@@ -146,7 +146,7 @@ final class StatusReporter {
                 driven && !purged && move.isPaused(),
                 move.order().terms().hold() && !move.isHeld(),
                 isUndoable(facts, move, from),
-                isCancellable(facts, move, from),
+                wayBack(facts, move).filter(back -> isCancellable(facts, move, back)).isPresent(),
                 driven && !purged
                         ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
@@ -164,6 +164,17 @@ final class StatusReporter {
                 .flatMap(incarnation -> incarnation.sourceOf(move))
                 .or(move.order()::from)
                 .filter(from -> !move.order().isDeletion() && move.order().kind() != Order.Kind.EXPIRY);
+    }
+
+    /**
+     * Where a cancel of the move would take the table. Never to a copy whose sites are all retired. If a cancel has stayed on such a
+     * copy, it is the whole mirror that it left.
+     */
+    Optional<Storage> wayBack(TableFacts facts, OrderState move) {
+        Stream<Storage> left = facts.incarnationOf(move.rank()).flatMap(it -> it.below(move.rank())).map(TableIncarnation::top)
+                .filter(cancelled -> move.order().kind() == Order.Kind.CANCEL && cancelled.reached(Step.COPIED))
+                .flatMap(cancelled -> cancelled.order().target()).stream();
+        return Stream.concat(from(facts, move).stream(), left).filter(it -> !settings.sitesOf(it).isEmpty()).findFirst();
     }
 
     /** Rollbacks are pruned from between other orders, so the nearest one below need not be the one before it. */
