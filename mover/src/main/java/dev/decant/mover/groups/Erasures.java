@@ -316,12 +316,7 @@ public final class Erasures {
                 .thenRun(() -> withRoundsFinished.add(job))
                 .thenCompose(finished -> copies.owners().hasEnded(job.owner()))
                 .thenCompose(hasEnded -> work.wipe(hasEnded))
-                .thenCompose(wiped -> job.notesIn(ports.metadata()).read())
-                .thenCompose(notes -> {
-                    // A stalled delete may also have landed while the erasure waited.
-                    if (!waitingSince.containsKey(job) && notes.stream().noneMatch(CollectionNotes.Note::hasList)) {
-                        return CompletableFuture.completedFuture(false);
-                    }
+                .thenCompose(wiped -> {
                     counted.remove(job);
                     return hasKeptMarkers(job, work, remaining);
                 })

@@ -396,7 +396,9 @@ public final class Documents {
                         throw Unavailable.hungUp();
                     }
                     if (row.isRootedUpTo(view.markers().refused()) && Safeguard.REFUSE_BELOW_FLOOR.holds()) {
-                        if (!isRestore && !sent[0]) {
+                        // A marker that came to a collected copy now could come after that was shown as erased.
+                        boolean isLateMarker = row.isDeletion() && row.isRootedUpTo(view.markers().collected());
+                        if (!isRestore && (!sent[0] || isLateMarker)) {
                             throw RequestRefused.reservationExpired();
                         }
                         return storeBelowFloor(live, row)
