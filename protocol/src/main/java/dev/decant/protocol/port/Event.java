@@ -32,6 +32,7 @@ public enum Event {
     REPLICA_SET_ASIDE,
     REMAINS_CARRIED,
     REMAINS_KEPT,
+    DOUBTED_ROWS_KEPT,
     SUCCESSOR_NAMED,
     /** An operator's word admits it before it has joined. The subject is its replica. */
     SUCCESSOR_VOUCHED_FOR,

@@ -295,6 +295,15 @@ public final class Drive {
         }
 
         @Override
+        public CompletableFuture<Void> keepDoubted(String name, byte[] content) {
+            return soon().thenRun(() -> {
+                if (isFull) {
+                    throw new DiskFailure(DiskFailure.Kind.PASSING, "the disk is full", null);
+                }
+            });
+        }
+
+        @Override
         public Space space() {
             return isFull ? new Space(BYTES, 0) : new Space(BYTES - freeBytes, freeBytes);
         }

@@ -37,6 +37,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
     static final String ASIDE = "aside";
 
     private static final String DELETED = "deleted";
+    private static final String DOUBTED = "doubted";
 
     private final Path folder;
     private final Proofs proofs;
@@ -240,6 +241,16 @@ public final class RocksDisks implements Disks, AutoCloseable {
     public CompletableFuture<Void> keepNote(byte[] next) {
         return inTurn(note, () -> {
                     note.keep(next);
+                    return true;
+                })
+                .thenAccept(kept -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> keepDoubted(String name, byte[] content) {
+        return inTurn(DOUBTED, () -> {
+                    Folders.create(folder.resolve(DOUBTED));
+                    Folders.replace(folder.resolve(DOUBTED).resolve(name), content);
                     return true;
                 })
                 .thenAccept(kept -> {});

@@ -99,6 +99,13 @@ class RocksDisksTest {
     }
 
     @Test
+    void aDoubtedDocumentOutlivesARestart() {
+        await(machine.disks.keepDoubted("one", Rows.bytes("text")));
+        machine.restart(true);
+        assertThat(machine.data.resolve("doubted/one")).hasContent("text");
+    }
+
+    @Test
     void theNoteOutlivesTheLossOfEitherCopyAndThatCopyIsWrittenAgain() throws IOException {
         byte[] note = Rows.bytes("the charter");
         await(machine.disks.keepNote(note));

@@ -48,6 +48,9 @@ public interface Disks {
     /** Replaces the note, atomically and in the order of the calls. Done once that is synced. */
     CompletableFuture<Void> keepNote(byte[] note);
 
+    /** Writes a file that only an operator reads or deletes. Done once it is synced. */
+    CompletableFuture<Void> keepDoubted(String name, byte[] content);
+
     /** As of a few seconds ago. */
     Space space();
 

@@ -1,5 +1,6 @@
 package dev.decant.store.transfer;
 
+import java.util.Set;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.HashRange;
@@ -39,6 +40,7 @@ final class Handover {
     private final HashRange range;
     private final BooleanSupplier wanted;
     private final SettledMarkers settled;
+    private final DoubtedRows aside;
 
     /** A replica that need not have what its quorum has may have missed the markers up to this. */
     private final long doubtedUpTo;
@@ -55,6 +57,7 @@ final class Handover {
         this.keeper = keeper;
         this.range = carry.from().range().within(keeper.range());
         this.wanted = wanted;
+        this.aside = new DoubtedRows(bench, snapshot, carry, keeper);
         this.settled = new SettledMarkers(carry.sieve(), snapshot, carry.from(), KeySpan.of(range), bench.limits());
         this.doubtedUpTo = carry.sieve()
                 .filter(it -> !carry.forQuorum() && Safeguard.LATE_CARRY_REVIVES_NOTHING.holds())
@@ -165,9 +168,9 @@ final class Handover {
                                 : List.of()))
                 .thenCompose(spared -> {
                     hasWithheld |= spared.size() < doubted.size();
-                    return write(spared.stream()
-                            .sorted(Comparator.comparing(Row::key))
-                            .toList());
+                    Set<Key> carried = spared.stream().map(Row::key).collect(Collectors.toSet());
+return write(spared.stream().sorted(Comparator.comparing(Row::key)).toList())
+.thenCompose(written -> aside.keep(doubted.stream().filter(it -> !carried.contains(it.key())).toList()));
                 });
     }
 

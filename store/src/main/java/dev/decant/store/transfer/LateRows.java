@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * since this copy can be shown to have dropped no marker of it: by its list, or because this replica had all of its markers.
  *
  * <p>A collection without a list has heard every replica before its fill, or else all have handed over since. So what cannot be
- * cleared is a write that failed, or lies on a disk that had been lost or given up.
+ * cleared is a write that failed, or lies on a disk that had been lost or given up: see {@link DoubtedRows}.
  */
 final class LateRows {
     private final Workbench bench;
@@ -45,17 +45,22 @@ final class LateRows {
 
     CompletableFuture<Judge> judge() {
         return notes.read().thenCompose(all -> {
-            Set<Long> floors = floorsInEffect(floor, all);
             long unnoted = unnotedFloor(floor, all);
-            List<CollectionNotes.Note> since = all.stream()
-                    .filter(it -> tookEffect(it, floors)
-                            && it.target().compareTo(carry.from().storage()) > 0)
-                    .toList();
             // Release 0.4.0 left no notes, so nothing can be said of the rows from below its floors.
             Judge first = keeping(row -> row.isWritten() && !row.isRootedUpTo(unnoted));
-            return Async.map(since, this::judgeBy)
+            return Async.map(sinceThisCopy(all), this::judgeBy)
                     .thenApply(judges -> judges.stream().reduce(first, LateRows::both));
         });
+    }
+
+    /** Whether lists speak for every collection, so that a row which is not spared is known to have been deleted. */
+    CompletableFuture<Boolean> isCertain() {
+        return notes.read().thenApply(all -> unnotedFloor(floor, all) == 0 && sinceThisCopy(all).stream().allMatch(CollectionNotes.Note::hasList));
+    }
+
+    private List<CollectionNotes.Note> sinceThisCopy(List<CollectionNotes.Note> all) {
+        Set<Long> floors = floorsInEffect(floor, all);
+        return all.stream().filter(it -> tookEffect(it, floors) && it.target().compareTo(carry.from().storage()) > 0).toList();
     }
 
     /** The highest floor that no noted move has set, or 0. A move with a greater age inherits the floor, and knows nothing of what went before it. */

@@ -119,6 +119,11 @@ final class MemoryDisk implements Disks, Disk, Workers {
     }
 
     @Override
+    public CompletableFuture<Void> keepDoubted(String name, byte[] content) {
+        return Async.done();
+    }
+
+    @Override
     public Space space() {
         return new Space(bytes - freeBytes, freeBytes);
     }
