@@ -44,8 +44,9 @@ class SilentSitesTest {
         assertThat(world.await(here.silentAmong(List.of("west")))).containsExactly("west");
     }
 
-    @Test
-    void noMoveCollectsWhileAnySiteRunsAProcessOfTheLastRelease() {
+    @ParameterizedTest
+    @ValueSource(strings = {"old/0", "old/0+collects"})
+    void noMoveCollectsWhileAnySiteRunsAProcessOfAnEarlierRelease(String run) {
         List<Machine> movers =
                 SITES.stream().map(site -> world.boot("mover", site)).toList();
         Ports old = portsOf(world.boot("old", "west"));
@@ -55,8 +56,7 @@ class SilentSitesTest {
                 () -> old.metadata()
                         .write(
                                 MetadataPartition.ofSite("pulse"),
-                                List.of(new MetadataRow(
-                                        "old/0",
+                                List.of(new MetadataRow(run,
                                         old.loop().wallMicros(),
                                         RecordCodec.out()
                                                 .text("{\"who\":{\"name\":\"old\"},\"atMillis\":%d}"

@@ -21,8 +21,8 @@ public final class ProcessHealth {
     static final Duration EVERY = Duration.ofSeconds(5);
     static final MetadataPartition PARTITION = MetadataPartition.ofSite("pulse").keptFor(Duration.ofMinutes(10));
 
-    /** Ends the key of each process that can read the order of a collecting move. Those of 0.3.0 cannot, and refuse a new field. */
-    static final String COLLECTS = "+collects";
+    /** Ends the key of each process that collects safely. Earlier ones refuse a new field, and look for the second word. */
+    static final String COLLECTS = "+safely+collects";
 
     public record Who(String name, String role, String url) {
         public Who {

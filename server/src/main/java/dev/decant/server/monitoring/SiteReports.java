@@ -29,6 +29,9 @@ public final class SiteReports {
 
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-reports");
     private static final MetadataPartition COLLECTING = MetadataPartition.everywhere("sites-that-collect");
+    /** The stamp of a site's line there. Earlier releases write 1. */
+    private static final long ALL_COLLECT_SAFELY = 2;
+
     private static final int REPORTS_BETWEEN_NOTES = 100;
     private static final Duration RECENT = Duration.ofSeconds(30);
     private static final Duration LONGEST_WATCH = EVERY.multipliedBy(3);
@@ -141,19 +144,19 @@ public final class SiteReports {
                         || now - it.getValue().nanos() > SILENT_AFTER.toNanos());
         if (allDo && reportsUntilNote-- <= 0) {
             ports.metadata()
-                    .write(COLLECTING, List.of(new MetadataRow(settings.site(), 1, new byte[0])))
+                    .write(COLLECTING, List.of(new MetadataRow(settings.site(), ALL_COLLECT_SAFELY, new byte[0])))
                     .thenRun(() -> reportsUntilNote = REPORTS_BETWEEN_NOTES);
         }
     }
 
-    /** A server or mover of 0.3.0 would stop serving and moving a table that collects its markers. */
+    /** A mover of 0.4.0 could drop a write that only a silent replica has, and a server of 0.5.0 could leave an old marker. */
     public CompletableFuture<Void> requireAllCollect() {
         return ports.metadata().read(COLLECTING, "", MOST_HEALTH_ROWS).thenAccept(lines -> {
             List<String> unready = new ArrayList<>(settings.sites());
-            lines.forEach(it -> unready.remove(it.key()));
+            lines.stream().filter(it -> it.stamp() >= ALL_COLLECT_SAFELY).forEach(it -> unready.remove(it.key()));
             if (!unready.isEmpty()) {
                 throw new Unavailable("a move can collect once a mover of " + String.join(", ", unready)
-                        + " has found no server or mover of 0.3.0 running in its site");
+                        + " has found no server or mover of an earlier release running in its site");
             }
         });
     }
