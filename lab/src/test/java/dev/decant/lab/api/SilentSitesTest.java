@@ -17,7 +17,6 @@ import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,7 +55,8 @@ class SilentSitesTest {
                 () -> old.metadata()
                         .write(
                                 MetadataPartition.ofSite("pulse"),
-                                List.of(new MetadataRow(run,
+                                List.of(new MetadataRow(
+                                        run,
                                         old.loop().wallMicros(),
                                         RecordCodec.out()
                                                 .text("{\"who\":{\"name\":\"old\"},\"atMillis\":%d}"

@@ -199,7 +199,8 @@ public final class MoveCommands {
         return commandQueue.change(
                 table,
                 known -> withMove(known, id, (facts, move) -> {
-                    Storage back = statuses.wayBack(facts, move).orElseThrow(() -> conflict("old-copy-expired", "all sites of the old copy are retired"));
+                    Storage back = statuses.wayBack(facts, move)
+                            .orElseThrow(() -> conflict("old-copy-expired", "all sites of the old copy are retired"));
                     TableIncarnation incarnation = facts.current().orElseThrow(() -> RequestRefused.noTable(table));
                     if (StatusReporter.undoes(incarnation.top(), move, back)) {
                         return statuses.ofMove(facts, incarnation.latestMove(settings.sites()));

@@ -146,7 +146,9 @@ final class StatusReporter {
                 driven && !purged && move.isPaused(),
                 move.order().terms().hold() && !move.isHeld(),
                 isUndoable(facts, move, from),
-                wayBack(facts, move).filter(back -> isCancellable(facts, move, back)).isPresent(),
+                wayBack(facts, move)
+                        .filter(back -> isCancellable(facts, move, back))
+                        .isPresent(),
                 driven && !purged
                         ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
@@ -171,10 +173,16 @@ final class StatusReporter {
      * copy, it is the whole mirror that it left.
      */
     Optional<Storage> wayBack(TableFacts facts, OrderState move) {
-        Stream<Storage> left = facts.incarnationOf(move.rank()).flatMap(it -> it.below(move.rank())).map(TableIncarnation::top)
+        Stream<Storage> left = facts
+                .incarnationOf(move.rank())
+                .flatMap(it -> it.below(move.rank()))
+                .map(TableIncarnation::top)
                 .filter(cancelled -> move.order().kind() == Order.Kind.CANCEL && cancelled.reached(Step.COPIED))
-                .flatMap(cancelled -> cancelled.order().target()).stream();
-        return Stream.concat(from(facts, move).stream(), left).filter(it -> !settings.sitesOf(it).isEmpty()).findFirst();
+                .flatMap(cancelled -> cancelled.order().target())
+                .stream();
+        return Stream.concat(from(facts, move).stream(), left)
+                .filter(it -> !settings.sitesOf(it).isEmpty())
+                .findFirst();
     }
 
     /** Rollbacks are pruned from between other orders, so the nearest one below need not be the one before it. */

@@ -397,7 +397,8 @@ public final class Documents {
                     }
                     if (row.isRootedUpTo(view.markers().refused()) && Safeguard.REFUSE_BELOW_FLOOR.holds()) {
                         // A marker that came to a collected copy now could come after that was shown as erased.
-                        boolean isLateMarker = row.isDeletion() && row.isRootedUpTo(view.markers().collected());
+                        boolean isLateMarker = row.isDeletion()
+                                && row.isRootedUpTo(view.markers().collected());
                         if (!isRestore && (!sent[0] || isLateMarker)) {
                             throw RequestRefused.reservationExpired();
                         }

@@ -15,7 +15,8 @@ public final class RarePaths {
             Event.FACT_UNREADABLE,
             Event.CORRUPT_ROW,
             Event.REPLICAS_DIFFERED,
-            Event.MARKERS_KEPT, Event.DOUBTED_ROWS_KEPT,
+            Event.MARKERS_KEPT,
+            Event.DOUBTED_ROWS_KEPT,
             Event.FILE_BUILT_AGAIN);
 
     private RarePaths() {}

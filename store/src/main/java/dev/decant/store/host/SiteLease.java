@@ -24,14 +24,14 @@ final class SiteLease {
     private final String site;
     private final BooleanSupplier isToldToGoOn;
     private final BooleanSupplier hasSeenFounding;
-private final long startedNanos;
+    private final long startedNanos;
     private boolean isSure;
     private boolean wasGranted;
     private long sinceNanos;
     private long sinceMicros;
 
     SiteLease(StoreClient store, BooleanSupplier isToldToGoOn, BooleanSupplier hasSeenFounding) {
- this.hasSeenFounding = hasSeenFounding;
+        this.hasSeenFounding = hasSeenFounding;
         this.isToldToGoOn = isToldToGoOn;
         this.store = store;
         this.loop = store.loop();
@@ -85,7 +85,9 @@ private final long startedNanos;
                                                 store.charters().isPartner(other) && !isToldToGoOn.getAsBoolean())
                                         .findFirst()
                                         .ifPresent(other -> {
-                                            throw new Unavailable("site " + other + " to say who is retired"); })).thenRun(this::requireTimeForReminders));
+                                            throw new Unavailable("site " + other + " to say who is retired");
+                                        }))
+                                .thenRun(this::requireTimeForReminders));
     }
 
     private static List<Holder> admittedIn(Group catalog, String site) {
@@ -117,14 +119,26 @@ private final long startedNanos;
     /** All disks of the catalog may have gone back to before a retirement, which the site's other nodes remember. */
     private CompletableFuture<?> remind(Holder holder, NodeCalls.Greeting greeting) {
         List<Charter.Fence> forgotten = store.charters().known().orElseThrow().fences().stream()
-                .filter(fence -> holder.site().equals(site) && greeting.charter().filter(it -> !it.fences().contains(fence)).isPresent())
+                .filter(fence -> holder.site().equals(site)
+                        && greeting.charter()
+                                .filter(it -> !it.fences().contains(fence))
+                                .isPresent())
                 .toList();
-        return Async.map(forgotten, fence -> store.quorums().peers().call(holder.node(), NodeCalls.FENCE, fence, store.limits().callTimeout()));
+        return Async.map(
+                forgotten,
+                fence -> store.quorums()
+                        .peers()
+                        .call(
+                                holder.node(),
+                                NodeCalls.FENCE,
+                                fence,
+                                store.limits().callTimeout()));
     }
 
     /** The other sites may be the retired ones. So this site's running nodes, which renew three times in a lease, have their say first. */
     private void requireTimeForReminders() {
-        if (!hasSeenFounding.getAsBoolean() && loop.nanos() - startedNanos < store.access().lease().toNanos() * 2 / 3) {
+        if (!hasSeenFounding.getAsBoolean()
+                && loop.nanos() - startedNanos < store.access().lease().toNanos() * 2 / 3) {
             throw new Unavailable("the other nodes of " + site + " to say who is retired");
         }
     }

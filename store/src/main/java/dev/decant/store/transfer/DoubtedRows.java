@@ -1,22 +1,23 @@
 package dev.decant.store.transfer;
 
-import java.util.function.Predicate;
-import java.util.concurrent.CompletableFuture;
-import java.util.HexFormat;
-import java.util.Optional;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.LogVector;
-import dev.decant.protocol.row.HashRange;
-import dev.decant.protocol.row.KeySpan;
-import dev.decant.protocol.row.Key;
-import dev.decant.protocol.row.Row;
-import dev.decant.store.replica.Glance;
 import dev.decant.store.format.Shard;
+import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.ReplicaSnapshot;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves the documents that a late carry leaves out, if they may be a write's last copy. One that this replica logged within the keeper's
@@ -37,33 +38,58 @@ final class DoubtedRows {
     }
 
     CompletableFuture<Void> keep(List<Row> withheld) {
-        List<Row> documents = withheld.stream().filter(it -> it.isIntact() && it.isWritten() && !it.head().deleted()).toList();
+        List<Row> documents = withheld.stream()
+                .filter(it -> it.isIntact() && it.isWritten() && !it.head().deleted())
+                .toList();
         if (documents.isEmpty()) {
             return Async.done();
         }
         if (inDoubt == null) {
-            inDoubt = new LateRows(bench, snapshot, carry).isCertain()
-                    .thenCompose(isCertain -> isCertain ? CompletableFuture.<Predicate<Glance>>completedFuture(row -> false) : unheard());
+            inDoubt = new LateRows(bench, snapshot, carry)
+                    .isCertain()
+                    .thenCompose(isCertain ->
+                            isCertain ? CompletableFuture.<Predicate<Glance>>completedFuture(row -> false) : unheard());
         }
-        return inDoubt.thenCompose(is -> save(documents.stream().filter(it -> is.test(new Glance.Whole(it))).toList()));
+        return inDoubt.thenCompose(is -> save(
+                documents.stream().filter(it -> is.test(new Glance.Whole(it))).toList()));
     }
 
     private CompletableFuture<Predicate<Glance>> unheard() {
         Shard from = carry.from();
         HashRange shared = from.range().within(keeper.range());
-        return bench.marks().ofFilled(bench.siteOf(carry), keeper)
-                .thenApply(quorum -> quorum.stream().map(it -> it.body().whole().of(from.storage(), shared)).reduce(LogVector.EMPTY, LogVector::raise))
-                .thenCompose(heard -> bench.work(Optional.of(carry.priority()),
-                        () -> NewKeys.of(snapshot, from, heard, KeySpan.of(shared), bench.limits().carriedKeys())));
+        return bench.marks()
+                .ofFilled(bench.siteOf(carry), keeper)
+                .thenApply(quorum -> quorum.stream()
+                        .map(it -> it.body().whole().of(from.storage(), shared))
+                        .reduce(LogVector.EMPTY, LogVector::raise))
+                .thenCompose(heard -> bench.work(
+                        Optional.of(carry.priority()),
+                        () -> NewKeys.of(
+                                snapshot,
+                                from,
+                                heard,
+                                KeySpan.of(shared),
+                                bench.limits().carriedKeys())));
     }
 
     private CompletableFuture<Void> save(List<Row> rows) {
         String storage = carry.from().storage();
-        return rows.isEmpty() ? Async.done() : Async.forEach(rows, 1, row -> {
-                    byte[] content = (row.key().text() + "\n" + UTF_8.decode(row.document()) + "\n").getBytes(UTF_8);
-                    return bench.ports().disks().keepDoubted(storage + "-" + HexFormat.of().toHexDigits(Key.digest(content)), content);
-                })
-                .thenRun(() -> bench.ports().events().record(Event.DOUBTED_ROWS_KEPT, carry.sieve().orElseThrow().notes(),
-                        "%s: %d documents of storage %s are kept in doubted/".formatted(bench.run().self(), rows.size(), storage)));
+        return rows.isEmpty()
+                ? Async.done()
+                : Async.forEach(rows, 1, row -> {
+                            byte[] content =
+                                    (row.key().text() + "\n" + UTF_8.decode(row.document()) + "\n").getBytes(UTF_8);
+                            return bench.ports()
+                                    .disks()
+                                    .keepDoubted(
+                                            storage + "-" + HexFormat.of().toHexDigits(Key.digest(content)), content);
+                        })
+                        .thenRun(() -> bench.ports()
+                                .events()
+                                .record(
+                                        Event.DOUBTED_ROWS_KEPT,
+                                        carry.sieve().orElseThrow().notes(),
+                                        "%s: %d documents of storage %s are kept in doubted/"
+                                                .formatted(bench.run().self(), rows.size(), storage)));
     }
 }

@@ -1,6 +1,5 @@
 package dev.decant.store.transfer;
 
-import java.util.Set;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.HashRange;
@@ -24,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -169,8 +169,12 @@ final class Handover {
                 .thenCompose(spared -> {
                     hasWithheld |= spared.size() < doubted.size();
                     Set<Key> carried = spared.stream().map(Row::key).collect(Collectors.toSet());
-return write(spared.stream().sorted(Comparator.comparing(Row::key)).toList())
-.thenCompose(written -> aside.keep(doubted.stream().filter(it -> !carried.contains(it.key())).toList()));
+                    return write(spared.stream()
+                                    .sorted(Comparator.comparing(Row::key))
+                                    .toList())
+                            .thenCompose(written -> aside.keep(doubted.stream()
+                                    .filter(it -> !carried.contains(it.key()))
+                                    .toList()));
                 });
     }
 

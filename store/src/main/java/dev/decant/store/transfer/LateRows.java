@@ -55,12 +55,17 @@ final class LateRows {
 
     /** Whether lists speak for every collection, so that a row which is not spared is known to have been deleted. */
     CompletableFuture<Boolean> isCertain() {
-        return notes.read().thenApply(all -> unnotedFloor(floor, all) == 0 && sinceThisCopy(all).stream().allMatch(CollectionNotes.Note::hasList));
+        return notes.read()
+                .thenApply(all -> unnotedFloor(floor, all) == 0
+                        && sinceThisCopy(all).stream().allMatch(CollectionNotes.Note::hasList));
     }
 
     private List<CollectionNotes.Note> sinceThisCopy(List<CollectionNotes.Note> all) {
         Set<Long> floors = floorsInEffect(floor, all);
-        return all.stream().filter(it -> tookEffect(it, floors) && it.target().compareTo(carry.from().storage()) > 0).toList();
+        return all.stream()
+                .filter(it -> tookEffect(it, floors)
+                        && it.target().compareTo(carry.from().storage()) > 0)
+                .toList();
     }
 
     /** The highest floor that no noted move has set, or 0. A move with a greater age inherits the floor, and knows nothing of what went before it. */
