@@ -51,9 +51,7 @@ const PARTS = {
       await gets(202, 'the removal of a drained node', ask(west, 'DELETE', `/v1/nodes/${node.name}`));
     }
     const {nodes} = (await ask(east, 'GET', '/v1/nodes')).json, racksOf = group => new Set(group.replicas.filter(it => it.site === east).map(it => nodes.find(node => node.name === it.node).rack));
-    // Where the second node's drain has won, its rack has no node left.
-    const racksLeft = nodes.some(it => it.name === second.name) ? 3 : 2;
-    equal('every group is on all racks that are left', (await groups(east)).filter(it => ![0, racksLeft].includes(racksOf(it).size)), []);
+    equal('every group is on three racks', (await groups(east)).filter(it => ![0, 3].includes(racksOf(it).size)), []);
     equal('a drain keeps all documents', (await list(east, t.table)).length, keys.length);
   },
 

@@ -1,5 +1,6 @@
 package dev.decant.mover.nodes;
 
+import java.util.stream.Stream;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
@@ -25,15 +26,15 @@ public final class NodeChanges {
      * @param replicas how many change machines
      * @param bytes about how many that copies
      * @param stranded the replicas that have nowhere to go until a node is added
+     * @param keepsThreeRacks whether it is a departure that leaves its ring on at least so many
      */
-    public record Change(NodeRef node, Standing standing, int replicas, long bytes, int stranded) {
-        private Change(NodeRef node, Standing standing, List<Succession> moves, int stranded) {
+    public record Change(NodeRef node, Standing standing, int replicas, long bytes, int stranded, boolean keepsThreeRacks) {
+        private Change(NodeRef node, Standing standing, List<Succession> moves, int stranded, boolean keepsThreeRacks) {
             this(
                     node,
                     standing,
                     moves.size(),
-                    moves.stream().mapToLong(Succession::bytes).sum(),
-                    stranded);
+                    moves.stream().mapToLong(Succession::bytes).sum(), stranded, keepsThreeRacks);
         }
     }
 
@@ -71,11 +72,7 @@ public final class NodeChanges {
         NodeRef node = drain.node;
         return store.nodes().open().thenCompose(open -> {
             if (drain.replicas == 0
-                    || open.stream()
-                                    .filter(it -> it.site().equals(node.site())
-                                            && it.ring().equals(node.ring()))
-                                    .count()
-                            >= Group.FULL_SEATS) {
+                    || (othersInRing(node, open).count() >= Group.FULL_SEATS && (!drain.keepsThreeRacks || racksBeside(node, open).size() >= Group.FULL_SEATS))) {
                 return CompletableFuture.completedFuture(drain);
             }
             return store.nodes()
@@ -95,6 +92,23 @@ public final class NodeChanges {
                     })
                     .thenCompose(again -> order(again, tries - 1));
         });
+    }
+
+    private static List<NodeRef> openIn(SiteSurvey survey) {
+        return survey.nodes().stream().filter(it -> survey.stageOf(it).takesReplicas()).toList();
+    }
+
+    private static Stream<NodeRef> othersInRing(NodeRef node, List<NodeRef> nodes) {
+        return nodes.stream().filter(it -> it.site().equals(node.site()) && it.ring().equals(node.ring()) && !it.name().equals(node.name()));
+    }
+
+    private static List<String> racksBeside(NodeRef node, List<NodeRef> open) {
+        return othersInRing(node, open).map(NodeRef::rack).distinct().toList();
+    }
+
+    private static boolean isLastOfAThirdRack(NodeRef node, List<NodeRef> open) {
+        List<String> left = racksBeside(node, open);
+        return left.size() == Group.FULL_SEATS - 1 && !left.contains(node.rack());
     }
 
     /** A node that is listed already stays, and takes what it lacks of its share, even if it was being drained. Without a rack it has the one that it says. */
@@ -188,7 +202,7 @@ public final class NodeChanges {
                 node, survey.reportOf(node).isPresent() ? Standing.Stage.ARRIVING : Standing.Stage.EXPECTED);
         List<Succession> share = new ReplicaPlanner(after, Set.of()).shareOf(node);
         boolean hasIt = share.isEmpty() && survey.nodes().contains(node) && standing.stage() == Standing.Stage.SETTLED;
-        return new Change(node, hasIt ? standing : after.standings().of(node), share, 0);
+        return new Change(node, hasIt ? standing : after.standings().of(node), share, 0, false);
     }
 
     public CompletableFuture<Change> drain(String name) {
@@ -204,6 +218,10 @@ public final class NodeChanges {
                         "too-few-replicas",
                         "a group on node %s has fewer than three replicas in a site, and cannot move without failing requests",
                         name);
+            }
+            
+            if (!survey.groupsOn(node).isEmpty() && isLastOfAThirdRack(node, openIn(survey))) {
+                throw conflict("nowhere-to-go", "node %s is the last of ring %s on rack %s, and its groups would be left on two racks. Add a node first", name, node.ring(), node.rack());
             }
             Change change = departure(survey.with(node, Standing.Stage.DRAINING), node);
             if (change.stranded > 0) {
@@ -272,7 +290,7 @@ public final class NodeChanges {
                         && it.latestIn(node.site()).get(0).node().ring().equals(node.ring()))
                 .count();
         // Another node that is leaving may be the one that is left without a place.
-        return new Change(node, after.standings().of(node), own, (int) Math.max(homeless, held - own.size()));
+        return new Change(node, after.standings().of(node), own, (int) Math.max(homeless, held - own.size()), racksBeside(node, openIn(after)).size() >= Group.FULL_SEATS);
     }
 
     /** A node that was added before it ran may have answered no mover yet. This concludes what a mover would. */

@@ -145,10 +145,14 @@ public final class SimulatedStore extends Backend {
     }
 
     public SimulatedNode addNode(String site, String ring) {
+        return addNode(site, ring, "");
+    }
+
+    public SimulatedNode addNode(String site, String ring, String rack) {
         int number = nodesOf(ring, sites.indexOf(site)).size() + 1;
         String name = site + "-" + ring + number;
         SimulatedNode node =
-                new SimulatedNode(this, new NodeRef(name, site, ring, "", name), sites.indexOf(site), trios);
+                new SimulatedNode(this, new NodeRef(name, site, ring, rack, name), sites.indexOf(site), trios);
         nodes.add(node);
         setClock(node);
         return node;

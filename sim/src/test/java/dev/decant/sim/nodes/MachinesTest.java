@@ -1,5 +1,8 @@
 package dev.decant.sim.nodes;
 
+import java.util.stream.Stream;
+import dev.decant.mover.nodes.NodeChanges;
+import dev.decant.store.format.NodeRef;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +44,18 @@ class MachinesTest {
         store.create("t", "hot", 2);
         IntStream.range(0, 8).forEach(it -> store.put("east", "t", "k" + it, Integer.toString(it + 1)));
         world.listen((machine, event, subject, detail) -> events.add(event));
+    }
+
+    @Test
+    void noDrainTakesARingFromThreeRacksToTwo() {
+        List<NodeRef> added = Stream.of("b", "c", "c").map(rack -> world.nodes().addNode("east", "hot", rack).self()).toList();
+        added.forEach(node -> store.ask(role -> role.nodes().add(node).thenCompose(role.nodes()::order)));
+        world.runFor(ofSeconds(60));
+        assertThatThrownBy(() -> store.ask(role -> role.nodes().drain(added.get(0).name()))).hasMessageContaining("two racks");
+
+        List<NodeChanges.Change> rivals = added.stream().skip(1).map(node -> store.ask(role -> role.nodes().drain(node.name()))).toList();
+        store.ask(role -> role.nodes().order(rivals.get(0)));
+        assertThatThrownBy(() -> store.ask(role -> role.nodes().order(rivals.get(1)))).hasMessageContaining("two racks");
     }
 
     @Test
