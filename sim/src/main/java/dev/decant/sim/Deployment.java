@@ -126,8 +126,8 @@ public final class Deployment {
     }
 
     private ServerRole startServer(Machine machine) {
-        SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine));
-        ServerRole role = new ServerRole(store.ports(), settings(machine, store.ports()), store.client());
+        SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine), shape.lease());
+        ServerRole role = new ServerRole(store.ports(), settings(machine, store.ports(), store.client()), store.client());
         clients.put(role, store.client());
         machine.afterEachTask(() -> afterServerTask.accept(machine, role));
         machine.execute(role::start);
@@ -135,13 +135,13 @@ public final class Deployment {
     }
 
     private MoverRole startMover(Machine machine) {
-        SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine));
-        MoverRole role = new MoverRole(store.ports(), settings(machine, store.ports()), store.client());
+        SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine), shape.lease());
+        MoverRole role = new MoverRole(store.ports(), settings(machine, store.ports(), store.client()), store.client());
         machine.execute(role::start);
         return role;
     }
 
-    private Settings settings(Machine machine, Ports ports) {
+    private Settings settings(Machine machine, Ports ports, StoreClient store) {
         PlacementRegistry placements = new PlacementRegistry(ports, shape.limits());
         String site = world.sites().get(machine.site());
         return new Settings(
@@ -150,8 +150,7 @@ public final class Deployment {
                         shape.limits(),
                         site,
                         world.nodes().founders().contains(site) ? world.nodes().founders() : world.sites()),
-                machine.toString(),
-                shape.lease(),
+                machine.toString(), store.charters().leases(),
                 placements,
                 shape.limits());
     }

@@ -178,7 +178,7 @@ public final class SiteJoiner {
                 : sites.announce(settings.site(), SiteFact.Stage.COUNTED)
                         .thenCompose(everywhere -> Async.sleep(
                                 ports.loop(),
-                                settings.lease().plus(settings.lease().dividedBy(5))))
+                                settings.leases().toOutwait()))
                         .thenRun(() -> hasLeasePassed = true);
     }
 

@@ -171,9 +171,9 @@ public final class SimulatedStore extends Backend {
         }
     }
 
-    public Connection connect(Machine machine, WakeupChannel wakeups, EventListener listener) {
+    public Connection connect(Machine machine, WakeupChannel wakeups, EventListener listener, Duration lease) {
         SimulatedNetwork.Endpoint endpoint = network.endpoint(machine);
-        StoreClient client = client(machine, endpoint, listener);
+        StoreClient client = client(machine, endpoint, listener, lease);
         return new Connection(
                 client, new WatchedPorts(this, machine, endpoint, StorePorts.of(client, wakeups)).ports());
     }
@@ -398,15 +398,19 @@ public final class SimulatedStore extends Backend {
     }
 
     StoreAccess accessOfNodeIn(String site) {
-        return access(site, sites);
+        return access(site, sites, shape.lease());
     }
 
     private StoreClient client(Machine machine, Network endpoint, EventListener listener) {
-        String site = sites.get(machine.site());
-        return new StoreClient(machine, endpoint, listener, access(site, List.of(site)), shape.limits());
+        return client(machine, endpoint, listener, shape.lease());
     }
 
-    private StoreAccess access(String site, List<String> seedSites) {
+    private StoreClient client(Machine machine, Network endpoint, EventListener listener, Duration lease) {
+        String site = sites.get(machine.site());
+        return new StoreClient(machine, endpoint, listener, access(site, List.of(site), lease), shape.limits());
+    }
+
+    private StoreAccess access(String site, List<String> seedSites, Duration lease) {
         int first = requireNonNull(shape.rings().get(CATALOG));
         List<String> seeds = seedSites.stream()
                 .flatMap(it -> IntStream.rangeClosed(
@@ -416,6 +420,6 @@ public final class SimulatedStore extends Backend {
                                         nodesOf(CATALOG, sites.indexOf(it)).size()))
                         .mapToObj(number -> it + "-" + CATALOG + number))
                 .toList();
-        return new StoreAccess(site, seeds, 0, shape.lease());
+        return new StoreAccess(site, seeds, 0, lease);
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.store.call;
 
+import java.util.function.Consumer;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Charter;
@@ -20,8 +21,14 @@ public final class Peers {
     private final Network network;
     private final String site;
     private final Supplier<Optional<Charter>> charter;
+    private final Consumer<Duration> onLease;
 
     public Peers(Network network, String site, Supplier<Optional<Charter>> charter) {
+        this(network, site, charter, lease -> {});
+    }
+
+    public Peers(Network network, String site, Supplier<Optional<Charter>> charter, Consumer<Duration> onLease) {
+        this.onLease = onLease;
         this.network = network;
         this.site = site;
         this.charter = charter;
@@ -85,7 +92,8 @@ public final class Peers {
                     if (!head.refusal().isEmpty()) {
                         throw new Unavailable("node " + to.name() + ": " + head.refusal());
                     }
-                    return result.apply(head, Tagged.decode(call.answer(), in));
+                    if (head.leaseMillis() > 0) { onLease.accept(Duration.ofMillis(head.leaseMillis())); }
+return result.apply(head, Tagged.decode(call.answer(), in));
                 });
     }
 }

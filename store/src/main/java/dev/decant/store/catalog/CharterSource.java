@@ -1,5 +1,6 @@
 package dev.decant.store.catalog;
 
+import dev.decant.store.call.LeaseLengths;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Peers;
@@ -18,6 +19,7 @@ public final class CharterSource {
     private final StoreAccess access;
     private final Duration timeout;
     private final Peers peers;
+    private final LeaseLengths leases;
     private Optional<Charter> known = Optional.empty();
     private @Nullable CompletableFuture<Charter> asking;
     private Consumer<Charter> listener = charter -> {};
@@ -27,7 +29,12 @@ public final class CharterSource {
     CharterSource(Network network, StoreAccess access, Duration timeout) {
         this.access = access;
         this.timeout = timeout;
-        this.peers = new Peers(network, access.site(), () -> known);
+        this.leases = new LeaseLengths(access.lease());
+        this.peers = new Peers(network, access.site(), () -> known, leases::hear);
+    }
+
+    public LeaseLengths leases() {
+        return leases;
     }
 
     Peers peers() {

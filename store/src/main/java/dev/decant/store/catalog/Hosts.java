@@ -40,14 +40,14 @@ final class Hosts {
         if (group.isIn(site)) {
             return CompletableFuture.completedFuture(Optional.of(site));
         }
-        if (renewal.isDone() && !isYoungerThan(access.lease().dividedBy(3))) {
+        if (renewal.isDone() && !isYoungerThan(charters.leases().toHold().dividedBy(3))) {
             renewal = renew();
         }
-        return (isYoungerThan(access.lease()) ? Async.done() : renewal).thenApply(leased -> choose(group, site));
+        return (isYoungerThan(charters.leases().toHold()) ? Async.done() : renewal).thenApply(leased -> choose(group, site));
     }
 
     private Optional<String> choose(Group group, String site) {
-        if (!isYoungerThan(access.lease())) {
+        if (!isYoungerThan(charters.leases().toHold())) {
             throw new Unavailable("the catalog in " + access.site() + " to say which sites are retired");
         }
         Optional<String> host =

@@ -48,8 +48,7 @@ record LeasedFence(StoreClient store, CatalogStore catalog) implements SiteFence
     }
 
     private CompletableFuture<Void> outwaitLeases() {
-        Duration lease = store.access().lease();
-        return Async.sleep(store.loop(), lease.plus(lease.dividedBy(5)));
+        return Async.sleep(store.loop(), store.charters().leases().toOutwait());
     }
 
     private CompletableFuture<Void> tell(Charter charter, Charter.Fence fence, List<NodeRef> nodes) {

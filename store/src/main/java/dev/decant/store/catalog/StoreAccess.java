@@ -10,7 +10,7 @@ import java.util.List;
  * @param seeds the addresses of some nodes, any of which tells where the catalog is. A node should have the catalog's nodes
  *     of every site, so that a site that has lost all of its disks finds its cluster again
  * @param cluster the id that {@code decant init} made, or 0 to take that of the first seed which has one
- * @param lease the longest of this site's servers and nodes
+ * @param lease its own: see {@link dev.decant.store.call.LeaseLengths}
  * @param retired sites from which it takes nothing, even if the catalog's disks have all gone back to before their fence
  */
 public record StoreAccess(String site, List<String> seeds, long cluster, Duration lease, List<String> retired) {

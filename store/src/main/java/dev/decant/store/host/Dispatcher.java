@@ -1,5 +1,7 @@
 package dev.decant.store.host;
 
+import dev.decant.store.format.Group;
+import java.time.Duration;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -27,7 +29,7 @@ import java.util.function.Function;
 /** Passes each request to the node or one of its replicas, and vouches for the answer with that replica's voice. */
 record Dispatcher(
         NodeRef self,
-        CharterSource charters,
+        CharterSource charters, Duration lease,
         Handlers own,
         Function<ReplicaId, LocalReplica> replicas,
         EventListener events)
@@ -61,7 +63,7 @@ record Dispatcher(
                 throw new Unavailable("its replica has joined again meanwhile");
             }
             requireMember(head);
-            return Tagged.encode(new AnswerHead("", Optional.of(voice)), body);
+            return Tagged.encode(new AnswerHead("", Optional.of(voice), Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0), body);
         });
     }
 

@@ -41,7 +41,7 @@ final class SiteLease {
 
     /** A suspended machine's monotonic clock may stand still, so either clock can end it. */
     boolean holds() {
-        long lease = store.access().lease().toNanos();
+        long lease = store.charters().leases().toHold().toNanos();
         return wasGranted && loop.nanos() - sinceNanos < lease && loop.wallMicros() - sinceMicros < lease / 1000;
     }
 

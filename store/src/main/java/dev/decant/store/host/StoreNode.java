@@ -81,11 +81,11 @@ public final class StoreNode implements Network.Service {
         this.renewing = new PeriodicTask(
                 ports.loop(),
                 ports.events(),
-                () -> lease.holds() ? access.lease().dividedBy(3) : limits.retryAfter(),
+                () -> lease.holds() ? store.charters().leases().toHold().dividedBy(3) : limits.retryAfter(),
                 lease::renew);
         NodeCalls.Start start = new NodeCalls.Start(ports.loop().random().nextLong());
         Handlers own = new Handlers();
-        this.dispatcher = new Dispatcher(self, store.charters(), own, this::find, ports.events());
+        this.dispatcher = new Dispatcher(self, store.charters(), access.lease(), own, this::find, ports.events());
         own.on(
                 NodeCalls.GREET,
                 (site, nothing) -> CompletableFuture.completedFuture(
