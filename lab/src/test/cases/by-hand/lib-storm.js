@@ -75,13 +75,18 @@ const becomes = (node, state) => eventually(`a node becomes ${state}`, 400, asyn
 const groups = async site => (await insist(() => ask(site, 'GET', '/v1/groups?limit=1000'))).json.groups;
 const unsteady = async site => (await groups(site)).filter(({replicas}) => replicas.some(it => it.site === site && (it.state === 'joining' || removed.has(it.node))));
 const rebuilt = site => eventually('replicas are rebuilt', 400, async () => !(await unsteady(site)).length, () => unsteady(site));
-async function addNode({site, ring}) {
+async function addNode({site, ring}, rack) {
   const before = of('storage', site).map(p => p.name);
-  await verb('cluster', 'add-node', '--site', site, '--ring', ring);
+  await verb('cluster', 'add-node', '--site', site, '--ring', ring, ...rack ? ['--rack', rack] : []);
   const node = of('storage', site).find(p => !before.includes(p.name));
   await eventually('a new node takes replicas', 400, async () => (await shown(node))?.replicas > 0, () => shown(node));
 }
-const makeRoomFor = node => running('storage').filter(p => p.site === node.site && p.ring === node.ring).length > 3 || addNode(node);
+/** In its rack, as no drain may leave a ring on fewer. */
+async function makeRoomFor(node) {
+  const ring = running('storage').filter(p => p.site === node.site && p.ring === node.ring), rack = (await shown(node))?.rack;
+  const mates = (await Promise.all(ring.map(p => shown(p)))).filter(it => it?.rack === rack);
+  return ring.length > 3 && mates.length > 1 || addNode(node, rack);
+}
 async function remove(node, seconds) {
   for (const end = clock() + seconds * 1000; ; await sleep(1)) {
     const answer = await ask(node.site, 'DELETE', `/v1/nodes/${node.name}`);
