@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
@@ -87,6 +88,28 @@ class AssumptionsTest {
 
         assertThat(told).contains("doc try mine\n  ok\nput-back");
         assumeFalse(told.contains("doc try mine\n  ok\nend"), "expected to fail: old disks leave no sign");
+    }
+
+    @Test
+    void anOldCopyThatLosesACollectedMarkerAmidARollbackRevivesNothing() {
+        String told = tell(BEFORE + """
+                put k 1
+                wait 1s
+                copy-disks hot in east
+                delete k
+                wait 10s
+                move cold/4 as collection collect 5s retain 1h
+                await collection promoted
+                wait 5s
+                trap east-m1 write mirroring parked
+                cancel collection as back
+                await trap
+                put-back
+                release
+                wait 1m
+                get k
+                """);
+        assumeTrue(told.endsWith("get k\n  not found\n"), "expected to fail: a rollback checks its copy only at first");
     }
 
     private static String tell(String story) {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * export is the only way to undo a deletion, so an outage must not use its retention up.
  */
 final class ReadableTime {
-    private static final int MOST_SHARDS_PROBED = 64;
+    
     private static final int PROBES_AT_ONCE = 8;
 
     private final Ports ports;
@@ -60,12 +60,11 @@ final class ReadableTime {
         return due > 0 ? due : period;
     }
 
-    /** For one hash of each shard, which costs next to nothing. */
+    /** For one hash in each of its groups, which costs next to nothing. */
     private CompletableFuture<Void> ask(Storage storage) {
-        int slices = Math.min(storage.shards(), MOST_SHARDS_PROBED);
-        List<Long> hashes = IntStream.range(0, slices)
-                .mapToObj(slice -> HashRange.slice(slice, slices).from())
-                .toList();
+        List<Long> hashes = storage.runs().isEmpty()
+                ? List.of(0L)
+                : IntStream.range(0, storage.runs().size()).mapToObj(run -> storage.rangeOfRun(run).from()).toList();
         return Async.forEach(
                 hashes,
                 PROBES_AT_ONCE,
