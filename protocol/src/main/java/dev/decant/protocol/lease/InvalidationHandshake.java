@@ -177,7 +177,9 @@ public final class InvalidationHandshake {
             wake(leased);
         }
         if (awaited.isEmpty()) {
-            Event how = behind.isEmpty() ? Event.HANDSHAKE_DONE : Event.HANDSHAKE_OUTWAITED;
+            // A dead server stays in the registry for minutes after its lease.
+            boolean hasWaited = behind.stream().anyMatch(server -> !server.leaseEndsWithin(server.still().minus(age)));
+            Event how = hasWaited ? Event.HANDSHAKE_OUTWAITED : Event.HANDSHAKE_DONE;
             ports.events().record(how, run, announcement.waiters().size() + " tables in " + age.toMillis() + " ms");
         }
         return awaited.isEmpty();
