@@ -1,5 +1,8 @@
 package dev.decant.mover.groups;
 
+import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.mover.config.Limits;
@@ -51,7 +54,9 @@ public final class DocumentExpiry {
     private final SiteCounts counts;
     private final TableViews views;
     private final Rounds rounds;
-    private final ConcurrencyLimiter room = new ConcurrencyLimiter(() -> ROUNDS_AT_ONCE);
+    /** By the most bytes of its rows. Each has about 4 MiB of them under way. */
+    private final NavigableMap<Long, ConcurrencyLimiter> rooms = new TreeMap<>();
+
     private final Set<Work> underWay = new HashSet<>();
     private final PeriodicTask counting;
     private final PeriodicTask sweeping;
@@ -64,6 +69,9 @@ public final class DocumentExpiry {
         this.settings = settings;
         this.membership = membership;
         this.store = store;
+        rooms.put(16L << 10, new ConcurrencyLimiter(() -> ROUNDS_AT_ONCE));
+        rooms.put(256L << 10, new ConcurrencyLimiter(() -> 16));
+        rooms.put(Long.MAX_VALUE, new ConcurrencyLimiter(() -> 2));
         Limits limits = settings.limits();
         Catalog catalog = new Catalog(ports, limits);
         SharedRounds<String, String, TableFacts> loads =
@@ -171,12 +179,14 @@ public final class DocumentExpiry {
                                     new DeadlineCalls.AskKeys(due.shard(), next.remove(0), passed.count()))
                             .thenCompose(page -> {
                                 page.body().next().ifPresent(next::add);
-                                return Async.forEach(
-                                        page.body().keys(),
-                                        ROUNDS_AT_ONCE,
-                                        key -> room.pass(() -> expire(table, key, passed)));
+                                return expire(table, page.body(), passed);
                             }));
         });
+    }
+
+    private CompletableFuture<Void> expire(TableRef table, DeadlineCalls.DueKeys due, Amendments.Deadline passed) {
+        return Async.forEach(IntStream.range(0, due.keys().size()).boxed().toList(), ROUNDS_AT_ONCE,
+                i -> rooms.ceilingEntry(due.bytes().isEmpty() ? Long.MAX_VALUE : due.bytes().get(i)).getValue().pass(() -> expire(table, due.keys().get(i), passed)));
     }
 
     /** One damaged row must not keep all later ones from expiring. */

@@ -30,6 +30,10 @@ public final class DeadlineCalls {
             @Tag(2) Expiring from,
             @Tag(3) long count) {}
 
-    /** The earliest first. */
-    public record DueKeys(@Tag(1) List<Key> keys, @Tag(2) Optional<Expiring> next) {}
+    /**
+     * The earliest first.
+     *
+     * @param bytes of each one's row. Earlier releases give none
+     */
+    public record DueKeys(@Tag(1) List<Key> keys, @Tag(2) Optional<Expiring> next, @Tag(64) List<Long> bytes) {}
 }

@@ -67,6 +67,11 @@ final class RowView {
         return new Glance.Whole(row(shard, Layout.keyOf(entry.key()), entry.value()));
     }
 
+    /** Without loading a large document. */
+    long bytesOf(Shard shard, Key key) {
+        return snapshot.get(Disk.Column.ROWS, Layout.rowKey(shard, key)).map(value -> (long) Layout.rowBytes(value)).orElse(0L);
+    }
+
     /** The first entries of the shard's index of deadlines, from the one up to, and without, the other. */
     List<Expiring> deadlines(Shard shard, Expiring from, Expiring to, int most) {
         List<Expiring> found = new ArrayList<>();
