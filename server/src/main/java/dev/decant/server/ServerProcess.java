@@ -143,7 +143,11 @@ public final class ServerProcess {
         Ports ports = oldRings.map(UpgradePlugin.Attachment::ports).orElse(own);
         SiteRegistry sites = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
         Settings settings = new Settings(
-                sites, config.name(), store.charters().leases(), new PlacementRegistry(ports, Limits.STANDARD), config.limits());
+                sites,
+                config.name(),
+                store.charters().leases(),
+                new PlacementRegistry(ports, Limits.STANDARD),
+                config.limits());
         FirstToken firstToken = new FirstToken(
                 loop, ports.metadata(), config.site() + "/" + config.name(), config.bootstrapTokenSha256());
         Tokens tokens = new Tokens(

@@ -127,7 +127,8 @@ public final class Deployment {
 
     private ServerRole startServer(Machine machine) {
         SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine), shape.lease());
-        ServerRole role = new ServerRole(store.ports(), settings(machine, store.ports(), store.client()), store.client());
+        ServerRole role =
+                new ServerRole(store.ports(), settings(machine, store.ports(), store.client()), store.client());
         clients.put(role, store.client());
         machine.afterEachTask(() -> afterServerTask.accept(machine, role));
         machine.execute(role::start);
@@ -150,7 +151,8 @@ public final class Deployment {
                         shape.limits(),
                         site,
                         world.nodes().founders().contains(site) ? world.nodes().founders() : world.sites()),
-                machine.toString(), store.charters().leases(),
+                machine.toString(),
+                store.charters().leases(),
                 placements,
                 shape.limits());
     }

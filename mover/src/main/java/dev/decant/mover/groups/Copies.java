@@ -221,12 +221,18 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 .filter(it ->
                         keeper.isPresent() && !live(incarnation, site).contains(it) && Safeguard.LATE_CARRY.holds())
                 .toList();
-        return Async.forEach(old, 1, storage -> carryFromOldCopy(table, incarnation, storage, keeper.orElseThrow(), site));
+        return Async.forEach(
+                old, 1, storage -> carryFromOldCopy(table, incarnation, storage, keeper.orElseThrow(), site));
     }
 
-    CompletableFuture<Void> carryFromOldCopy(String table, TableIncarnation incarnation, Storage old, Storage keeper, String site) {
-        return forEachRemainingShard(old, shard -> replicas.answering(site, shard)
-                .thenCompose(answers -> Async.map(answers, it -> carryLate(it.from(), shard, table, keeper, sieveOf(table, incarnation), site))));
+    CompletableFuture<Void> carryFromOldCopy(
+            String table, TableIncarnation incarnation, Storage old, Storage keeper, String site) {
+        return forEachRemainingShard(
+                old,
+                shard -> replicas.answering(site, shard)
+                        .thenCompose(answers -> Async.map(
+                                answers,
+                                it -> carryLate(it.from(), shard, table, keeper, sieveOf(table, incarnation), site))));
     }
 
     /** For late carries and purges. */

@@ -1,8 +1,5 @@
 package dev.decant.mover.groups;
 
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.mover.config.Limits;
@@ -33,8 +30,11 @@ import dev.decant.store.format.Holder;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -185,8 +185,15 @@ public final class DocumentExpiry {
     }
 
     private CompletableFuture<Void> expire(TableRef table, DeadlineCalls.DueKeys due, Amendments.Deadline passed) {
-        return Async.forEach(IntStream.range(0, due.keys().size()).boxed().toList(), ROUNDS_AT_ONCE,
-                i -> rooms.ceilingEntry(due.bytes().isEmpty() ? Long.MAX_VALUE : due.bytes().get(i)).getValue().pass(() -> expire(table, due.keys().get(i), passed)));
+        return Async.forEach(
+                IntStream.range(0, due.keys().size()).boxed().toList(),
+                ROUNDS_AT_ONCE,
+                i -> rooms.ceilingEntry(
+                                due.bytes().isEmpty()
+                                        ? Long.MAX_VALUE
+                                        : due.bytes().get(i))
+                        .getValue()
+                        .pass(() -> expire(table, due.keys().get(i), passed)));
     }
 
     /** One damaged row must not keep all later ones from expiring. */

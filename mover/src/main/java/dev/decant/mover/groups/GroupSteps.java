@@ -188,17 +188,25 @@ public final class GroupSteps implements StepWork {
                 .thenCompose(fills -> fills
                         ? copies.fill(task, source.get(), target)
                         : mayDoWithout(task, source.get())
- .thenCompose(isLost -> isLost ? gatherWhatIsLeft(task, incarnation, target) : Async.done()).thenApply(gathered -> CopyTotals.NONE))
- .thenCompose(tally -> carry(task, incarnation, moves).thenApply(carried -> tally));
+                                .thenCompose(
+                                        isLost -> isLost ? gatherWhatIsLeft(task, incarnation, target) : Async.done())
+                                .thenApply(gathered -> CopyTotals.NONE))
+                .thenCompose(tally -> carry(task, incarnation, moves).thenApply(carried -> tally));
     }
 
     /** For a rollback from a storage whose sites are all retired. A site that was added since the move has never had the target. */
     private CompletableFuture<Void> gatherWhatIsLeft(MoveTask task, TableIncarnation incarnation, Storage target) {
-        List<Storage> others = incarnation.everLive(settings.sites()).stream().filter(it -> !it.equals(target) && !incarnation.hasExpired(it)).toList();
+        List<Storage> others = incarnation.everLive(settings.sites()).stream()
+                .filter(it -> !it.equals(target) && !incarnation.hasExpired(it))
+                .toList();
         return lost.restore(task.table(), incarnation, target, task::isWanted)
-                .thenCompose(restored -> Async.forEach(others, 1, other ->
-                        copies.forEachRemainingShard(other, shard -> barriers.vectorOf(shard.group(), settings.site()))
-                        .thenCompose(hasQuorum -> copies.carryFromOldCopy(task.table(), incarnation, other, target, settings.site()))));
+                .thenCompose(restored -> Async.forEach(
+                        others,
+                        1,
+                        other -> copies.forEachRemainingShard(
+                                        other, shard -> barriers.vectorOf(shard.group(), settings.site()))
+                                .thenCompose(hasQuorum -> copies.carryFromOldCopy(
+                                        task.table(), incarnation, other, target, settings.site()))));
     }
 
     private CompletableFuture<Boolean> isFilledHere(MoveTask task, Storage target) {

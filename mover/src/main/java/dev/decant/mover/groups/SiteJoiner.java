@@ -176,9 +176,8 @@ public final class SiteJoiner {
         return hasLeasePassed
                 ? Async.done()
                 : sites.announce(settings.site(), SiteFact.Stage.COUNTED)
-                        .thenCompose(everywhere -> Async.sleep(
-                                ports.loop(),
-                                settings.leases().toOutwait()))
+                        .thenCompose(everywhere ->
+                                Async.sleep(ports.loop(), settings.leases().toOutwait()))
                         .thenRun(() -> hasLeasePassed = true);
     }
 

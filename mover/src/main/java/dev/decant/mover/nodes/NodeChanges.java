@@ -1,6 +1,5 @@
 package dev.decant.mover.nodes;
 
-import java.util.stream.Stream;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** What operators ask of nodes. Each order is checked against a look at the node's site, whose movers then carry it out. */
 public final class NodeChanges {
@@ -28,13 +28,16 @@ public final class NodeChanges {
      * @param stranded the replicas that have nowhere to go until a node is added
      * @param keepsThreeRacks whether it is a departure that leaves its ring on at least so many
      */
-    public record Change(NodeRef node, Standing standing, int replicas, long bytes, int stranded, boolean keepsThreeRacks) {
+    public record Change(
+            NodeRef node, Standing standing, int replicas, long bytes, int stranded, boolean keepsThreeRacks) {
         private Change(NodeRef node, Standing standing, List<Succession> moves, int stranded, boolean keepsThreeRacks) {
             this(
                     node,
                     standing,
                     moves.size(),
-                    moves.stream().mapToLong(Succession::bytes).sum(), stranded, keepsThreeRacks);
+                    moves.stream().mapToLong(Succession::bytes).sum(),
+                    stranded,
+                    keepsThreeRacks);
         }
     }
 
@@ -72,7 +75,9 @@ public final class NodeChanges {
         NodeRef node = drain.node;
         return store.nodes().open().thenCompose(open -> {
             if (drain.replicas == 0
-                    || (othersInRing(node, open).count() >= Group.FULL_SEATS && (!drain.keepsThreeRacks || racksBeside(node, open).size() >= Group.FULL_SEATS))) {
+                    || (othersInRing(node, open).count() >= Group.FULL_SEATS
+                            && (!drain.keepsThreeRacks
+                                    || racksBeside(node, open).size() >= Group.FULL_SEATS))) {
                 return CompletableFuture.completedFuture(drain);
             }
             return store.nodes()
@@ -95,11 +100,16 @@ public final class NodeChanges {
     }
 
     private static List<NodeRef> openIn(SiteSurvey survey) {
-        return survey.nodes().stream().filter(it -> survey.stageOf(it).takesReplicas()).toList();
+        return survey.nodes().stream()
+                .filter(it -> survey.stageOf(it).takesReplicas())
+                .toList();
     }
 
     private static Stream<NodeRef> othersInRing(NodeRef node, List<NodeRef> nodes) {
-        return nodes.stream().filter(it -> it.site().equals(node.site()) && it.ring().equals(node.ring()) && !it.name().equals(node.name()));
+        return nodes.stream()
+                .filter(it -> it.site().equals(node.site())
+                        && it.ring().equals(node.ring())
+                        && !it.name().equals(node.name()));
     }
 
     private static List<String> racksBeside(NodeRef node, List<NodeRef> open) {
@@ -219,9 +229,14 @@ public final class NodeChanges {
                         "a group on node %s has fewer than three replicas in a site, and cannot move without failing requests",
                         name);
             }
-            
+
             if (!survey.groupsOn(node).isEmpty() && isLastOfAThirdRack(node, openIn(survey))) {
-                throw conflict("nowhere-to-go", "node %s is the last of ring %s on rack %s, and its groups would be left on two racks. Add a node first", name, node.ring(), node.rack());
+                throw conflict(
+                        "nowhere-to-go",
+                        "node %s is the last of ring %s on rack %s, and its groups would be left on two racks. Add a node first",
+                        name,
+                        node.ring(),
+                        node.rack());
             }
             Change change = departure(survey.with(node, Standing.Stage.DRAINING), node);
             if (change.stranded > 0) {
@@ -290,7 +305,12 @@ public final class NodeChanges {
                         && it.latestIn(node.site()).get(0).node().ring().equals(node.ring()))
                 .count();
         // Another node that is leaving may be the one that is left without a place.
-        return new Change(node, after.standings().of(node), own, (int) Math.max(homeless, held - own.size()), racksBeside(node, openIn(after)).size() >= Group.FULL_SEATS);
+        return new Change(
+                node,
+                after.standings().of(node),
+                own,
+                (int) Math.max(homeless, held - own.size()),
+                racksBeside(node, openIn(after)).size() >= Group.FULL_SEATS);
     }
 
     /** A node that was added before it ran may have answered no mover yet. This concludes what a mover would. */

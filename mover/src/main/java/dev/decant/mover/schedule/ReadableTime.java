@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * export is the only way to undo a deletion, so an outage must not use its retention up.
  */
 final class ReadableTime {
-    
+
     private static final int PROBES_AT_ONCE = 8;
 
     private final Ports ports;
@@ -64,7 +64,9 @@ final class ReadableTime {
     private CompletableFuture<Void> ask(Storage storage) {
         List<Long> hashes = storage.runs().isEmpty()
                 ? List.of(0L)
-                : IntStream.range(0, storage.runs().size()).mapToObj(run -> storage.rangeOfRun(run).from()).toList();
+                : IntStream.range(0, storage.runs().size())
+                        .mapToObj(run -> storage.rangeOfRun(run).from())
+                        .toList();
         return Async.forEach(
                 hashes,
                 PROBES_AT_ONCE,

@@ -178,7 +178,8 @@ public final class InvalidationHandshake {
         }
         if (awaited.isEmpty()) {
             // A dead server stays in the registry for minutes after its lease.
-            boolean hasWaited = behind.stream().anyMatch(server -> !server.leaseEndsWithin(server.still().minus(age)));
+            boolean hasWaited = behind.stream()
+                    .anyMatch(server -> !server.leaseEndsWithin(server.still().minus(age)));
             Event how = hasWaited ? Event.HANDSHAKE_OUTWAITED : Event.HANDSHAKE_DONE;
             ports.events().record(how, run, announcement.waiters().size() + " tables in " + age.toMillis() + " ms");
         }

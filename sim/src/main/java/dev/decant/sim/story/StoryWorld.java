@@ -42,7 +42,10 @@ record StoryWorld(
         Deployment deployment = new Deployment(
                 world,
                 new Deployment.Shape(
-                        deploy.number("servers", 2), deploy.number("movers", 1), deploy.duration("lease", Duration.ofSeconds(10)), limits));
+                        deploy.number("servers", 2),
+                        deploy.number("movers", 1),
+                        deploy.duration("lease", Duration.ofSeconds(10)),
+                        limits));
         InvariantChecker invariantChecker = new InvariantChecker(deployment);
         return new StoryWorld(world, deployment, invariantChecker, new Client(invariantChecker), wire);
     }

@@ -1,8 +1,5 @@
 package dev.decant.sim.nodes;
 
-import java.util.stream.Stream;
-import dev.decant.mover.nodes.NodeChanges;
-import dev.decant.store.format.NodeRef;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.nodes.DeadMachines;
+import dev.decant.mover.nodes.NodeChanges;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.support.Async;
@@ -17,6 +15,7 @@ import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.Standing;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,14 +48,22 @@ class MachinesTest {
 
     @Test
     void noDrainTakesARingFromThreeRacksToTwo() {
-        List<NodeRef> added = Stream.of("b", "c", "c").map(rack -> world.nodes().addNode("east", "hot", rack).self()).toList();
+        List<NodeRef> added = Stream.of("b", "c", "c")
+                .map(rack -> world.nodes().addNode("east", "hot", rack).self())
+                .toList();
         added.forEach(node -> store.ask(role -> role.nodes().add(node).thenCompose(role.nodes()::order)));
         world.runFor(ofSeconds(60));
-        assertThatThrownBy(() -> store.ask(role -> role.nodes().drain(added.get(0).name()))).hasMessageContaining("two racks");
+        assertThatThrownBy(
+                        () -> store.ask(role -> role.nodes().drain(added.get(0).name())))
+                .hasMessageContaining("two racks");
 
-        List<NodeChanges.Change> rivals = added.stream().skip(1).map(node -> store.ask(role -> role.nodes().drain(node.name()))).toList();
+        List<NodeChanges.Change> rivals = added.stream()
+                .skip(1)
+                .map(node -> store.ask(role -> role.nodes().drain(node.name())))
+                .toList();
         store.ask(role -> role.nodes().order(rivals.get(0)));
-        assertThatThrownBy(() -> store.ask(role -> role.nodes().order(rivals.get(1)))).hasMessageContaining("two racks");
+        assertThatThrownBy(() -> store.ask(role -> role.nodes().order(rivals.get(1))))
+                .hasMessageContaining("two racks");
     }
 
     @Test

@@ -1,34 +1,36 @@
 package dev.decant.sim.nodes;
 
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import dev.decant.operations.role.ServerRole;
-import dev.decant.protocol.port.Event;
-import dev.decant.protocol.row.HashRange;
-import dev.decant.protocol.row.KeySpan;
-import dev.decant.protocol.row.Amendments;
-import dev.decant.protocol.row.Storage;
-import dev.decant.protocol.row.Key;
-import dev.decant.sim.store.CallOutcome;
-import dev.decant.sim.store.Call;
-import dev.decant.mover.config.Limits;
-import dev.decant.sim.Deployment;
-import dev.decant.sim.World;
-import dev.decant.protocol.catalog.TableRef;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.HashRange;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.KeySpan;
+import dev.decant.protocol.row.Storage;
+import dev.decant.sim.Deployment;
+import dev.decant.sim.World;
+import dev.decant.sim.store.Call;
+import dev.decant.sim.store.CallOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class MoverChoresTest {
     private static final TableRef TABLE = TableRef.named("t");
 
     private final World world = World.small(1, List.of("east"));
-    private final Deployment deployment = new Deployment(world, new Deployment.Shape(2, 1, ofSeconds(10), Limits.STANDARD)).ready();
+    private final Deployment deployment =
+            new Deployment(world, new Deployment.Shape(2, 1, ofSeconds(10), Limits.STANDARD)).ready();
 
     @BeforeEach
     void create() {
@@ -43,10 +45,15 @@ class MoverChoresTest {
         deployment.movers().get(0).machine().crash();
         for (int i = 0; i < 20; i++) {
             Key key = Key.of("k" + i);
-            ask(role -> role.documents().reserve(TABLE, key, 0)
-                    .thenCompose(reserved -> role.documents().put(reserved, document, new Amendments.Deadline(0, 1), () -> true)));
+            ask(role -> role.documents()
+                    .reserve(TABLE, key, 0)
+                    .thenCompose(reserved ->
+                            role.documents().put(reserved, document, new Amendments.Deadline(0, 1), () -> true)));
         }
-        world.backend().setFaultInjector(call -> call.target() instanceof Storage && loads.add(call) ? Optional.of(CallOutcome.PARKED) : Optional.empty());
+        world.backend()
+                .setFaultInjector(call -> call.target() instanceof Storage && loads.add(call)
+                        ? Optional.of(CallOutcome.PARKED)
+                        : Optional.empty());
         deployment.movers().get(0).restart();
         world.runUntil(() -> !loads.isEmpty(), ofSeconds(60));
         world.runFor(ofSeconds(1));
@@ -55,7 +62,10 @@ class MoverChoresTest {
         world.backend().setFaultInjector(call -> Optional.empty());
         world.backend().releaseParked();
         world.runFor(ofSeconds(10));
-        assertThat(ask(role -> role.documents().scan(TABLE, KeySpan.of(HashRange.ALL), 100)).page().rows()).isEmpty();
+        assertThat(ask(role -> role.documents().scan(TABLE, KeySpan.of(HashRange.ALL), 100))
+                        .page()
+                        .rows())
+                .isEmpty();
     }
 
     @Test

@@ -10,7 +10,10 @@ import java.util.Optional;
  * @param refusal why there is no answer, in words for an operator, or empty. A refused write may still have been stored
  * @param leaseMillis the node's own, from a replica of a catalog, and else 0
  */
-public record AnswerHead(@Tag(1) String refusal, @Tag(2) Optional<Voice> voice, @Tag(64) long leaseMillis) {
+public record AnswerHead(
+        @Tag(1) String refusal,
+        @Tag(2) Optional<Voice> voice,
+        @Tag(64) long leaseMillis) {
     public AnswerHead(String refusal, Optional<Voice> voice) {
         this(refusal, voice, 0);
     }

@@ -35,5 +35,8 @@ public final class DeadlineCalls {
      *
      * @param bytes of each one's row. Earlier releases give none
      */
-    public record DueKeys(@Tag(1) List<Key> keys, @Tag(2) Optional<Expiring> next, @Tag(64) List<Long> bytes) {}
+    public record DueKeys(
+            @Tag(1) List<Key> keys,
+            @Tag(2) Optional<Expiring> next,
+            @Tag(64) List<Long> bytes) {}
 }

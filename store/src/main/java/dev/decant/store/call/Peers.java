@@ -1,6 +1,5 @@
 package dev.decant.store.call;
 
-import java.util.function.Consumer;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Charter;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Makes one call to one node. Every failure is an {@link Unavailable} that names the node. */
@@ -92,8 +92,10 @@ public final class Peers {
                     if (!head.refusal().isEmpty()) {
                         throw new Unavailable("node " + to.name() + ": " + head.refusal());
                     }
-                    if (head.leaseMillis() > 0) { onLease.accept(Duration.ofMillis(head.leaseMillis())); }
-return result.apply(head, Tagged.decode(call.answer(), in));
+                    if (head.leaseMillis() > 0) {
+                        onLease.accept(Duration.ofMillis(head.leaseMillis()));
+                    }
+                    return result.apply(head, Tagged.decode(call.answer(), in));
                 });
     }
 }

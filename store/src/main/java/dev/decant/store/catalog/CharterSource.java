@@ -1,8 +1,8 @@
 package dev.decant.store.catalog;
 
-import dev.decant.store.call.LeaseLengths;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.LeaseLengths;
 import dev.decant.store.call.Peers;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Holder;

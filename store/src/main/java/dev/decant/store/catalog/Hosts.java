@@ -43,7 +43,8 @@ final class Hosts {
         if (renewal.isDone() && !isYoungerThan(charters.leases().toHold().dividedBy(3))) {
             renewal = renew();
         }
-        return (isYoungerThan(charters.leases().toHold()) ? Async.done() : renewal).thenApply(leased -> choose(group, site));
+        return (isYoungerThan(charters.leases().toHold()) ? Async.done() : renewal)
+                .thenApply(leased -> choose(group, site));
     }
 
     private Optional<String> choose(Group group, String site) {

@@ -1,7 +1,5 @@
 package dev.decant.store.host;
 
-import dev.decant.store.format.Group;
-import java.time.Duration;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -13,6 +11,7 @@ import dev.decant.store.call.NodeCalls;
 import dev.decant.store.call.RequestHead;
 import dev.decant.store.catalog.CharterSource;
 import dev.decant.store.format.Charter;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Tagged;
@@ -22,6 +21,7 @@ import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.Network;
 import dev.decant.store.replica.LocalReplica;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,7 +29,8 @@ import java.util.function.Function;
 /** Passes each request to the node or one of its replicas, and vouches for the answer with that replica's voice. */
 record Dispatcher(
         NodeRef self,
-        CharterSource charters, Duration lease,
+        CharterSource charters,
+        Duration lease,
         Handlers own,
         Function<ReplicaId, LocalReplica> replicas,
         EventListener events)
@@ -63,7 +64,12 @@ record Dispatcher(
                 throw new Unavailable("its replica has joined again meanwhile");
             }
             requireMember(head);
-            return Tagged.encode(new AnswerHead("", Optional.of(voice), Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0), body);
+            return Tagged.encode(
+                    new AnswerHead(
+                            "",
+                            Optional.of(voice),
+                            Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0),
+                    body);
         });
     }
 

@@ -51,7 +51,11 @@ final class DeadlineIndex {
                             most + 1);
                     return new DeadlineCalls.DueKeys(
                             due.stream().limit(most).map(Expiring::key).toList(),
-                            due.stream().skip(most).findFirst(), due.stream().limit(most).map(it -> view.bytesOf(ask.shard(), it.key())).toList());
+                            due.stream().skip(most).findFirst(),
+                            due.stream()
+                                    .limit(most)
+                                    .map(it -> view.bytesOf(ask.shard(), it.key()))
+                                    .toList());
                 }));
     }
 

@@ -69,7 +69,9 @@ final class RowView {
 
     /** Without loading a large document. */
     long bytesOf(Shard shard, Key key) {
-        return snapshot.get(Disk.Column.ROWS, Layout.rowKey(shard, key)).map(value -> (long) Layout.rowBytes(value)).orElse(0L);
+        return snapshot.get(Disk.Column.ROWS, Layout.rowKey(shard, key))
+                .map(value -> (long) Layout.rowBytes(value))
+                .orElse(0L);
     }
 
     /** The first entries of the shard's index of deadlines, from the one up to, and without, the other. */
