@@ -64,7 +64,8 @@ public final class StoreNode implements Network.Service {
         this.self = self;
         this.room = new RowRoom(limits);
         this.store = new StoreClient(ports.loop(), ports.network(), ports.events(), access, limits);
-        this.lease = new SiteLease(store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn), () -> hasSeenFounding);
+        this.lease = new SiteLease(
+                store, () -> hosted.values().stream().anyMatch(HostedReplica::isToldToGoOn), () -> hasSeenFounding);
         store.quorums().patient().outwaitLags();
         this.transfers = new Transfers(ports, limits, store.quorums(), store.metadata());
         this.replaced = new ReplacedFolders(ports, store, transfers, hosted::remove);
