@@ -34,6 +34,9 @@ final class Clone {
 
     private static final int FILES_AT_ONCE = 2;
 
+    /** So many timeouts last about as long as the source keeps its snapshot. */
+    private static final int TRIES_AT_A_PAGE = 10;
+
     private final ReplicaContext context;
     private final GuardedDisk disk;
     private final Queue<CompletableFuture<Void>> storing = new ArrayDeque<>();
@@ -114,15 +117,22 @@ final class Clone {
                 .thenAccept(begun -> next = Optional.of(begun.body()))
                 .thenCompose(begun -> Async.repeatWhile(
                         () -> next.isPresent(),
-                        () -> peers().call(
-                                        source,
-                                        PeerCalls.CLONE,
-                                        next.orElseThrow().paced(isPaced),
-                                        timeout)
-                                .thenCompose(it -> take(it.body()))))
+                        () -> nextPage(source, TRIES_AT_A_PAGE).thenCompose(it -> take(it.body()))))
                 .thenCompose(read -> Futures.all(storing))
                 .thenCompose(stored -> disk.write(new DiskBatch().delete(Disk.Column.STATE, Layout.halfClonedKey())))
                 .whenComplete((done, failure) -> hasEnded = true);
+    }
+
+    private CompletableFuture<Answer<PeerCalls.ClonePage>> nextPage(Holder source, int tries) {
+        return peers().call(
+                        source,
+                        PeerCalls.CLONE,
+                        next.orElseThrow().paced(isPaced),
+                        context.limits().callTimeout())
+                .exceptionallyCompose(failure -> tries == 1 || isInTheWay || !disk.isOpen()
+                        ? CompletableFuture.failedFuture(failure)
+                        : Async.sleep(context.ports().loop(), context.limits().retryAfter())
+                                .thenCompose(rested -> nextPage(source, tries - 1)));
     }
 
     /** Done once there is room for the next page, which is read while this one is stored. */

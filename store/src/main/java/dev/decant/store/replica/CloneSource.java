@@ -30,6 +30,10 @@ final class CloneSource {
         final CompletableFuture<Snapshot> snapshot;
         boolean wasAsked;
 
+        /** Kept beyond the snapshot, as its answer may be lost. */
+        @Nullable
+        ClonePage last;
+
         /** A page that was waiting for the budget when it was last asked for. */
         @Nullable
         Waiting waiting;
@@ -74,7 +78,9 @@ final class CloneSource {
     }
 
     private void end(long id) {
-        Optional.ofNullable(sessions.remove(id)).ifPresent(it -> it.snapshot.thenAccept(Snapshot::close));
+        Optional.ofNullable(sessions.remove(id))
+                .filter(it -> it.last == null)
+                .ifPresent(it -> it.snapshot.thenAccept(Snapshot::close));
     }
 
     private CompletableFuture<ClonePage> page(PeerCalls.CloneCursor at) {
@@ -83,13 +89,17 @@ final class CloneSource {
             throw new Unavailable("it no longer has the snapshot that was being copied");
         }
         session.wasAsked = true;
+        if (session.last != null) {
+            return CompletableFuture.completedFuture(session.last);
+        }
         return session.snapshot
                 .thenCompose(snapshot -> at.isPaced()
                         ? readPaced(session, snapshot, at)
                         : core.workers().now(() -> read(snapshot, at)))
                 .thenApply(page -> {
-                    if (page.next().isEmpty()) {
-                        end(at.snapshot());
+                    if (page.next().isEmpty() && session.last == null) {
+                        session.last = page;
+                        session.snapshot.thenAccept(Snapshot::close);
                     }
                     return page;
                 });

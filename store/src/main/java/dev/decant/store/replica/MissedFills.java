@@ -29,7 +29,10 @@ final class MissedFills {
     private record Copy(Shard shard, boolean isUrgent) {}
 
     private static final int MOST_DEMANDED = 1024;
-    private static final int TRIES_AT_A_START = 3;
+
+    /** A replica that hears no voter for so many timeouts says that it is ready, as its neighbours may be started only then. */
+    private static final int TIMEOUTS_ALONE = 2;
+
     private static final int COPIES_AT_ONCE = 16;
 
     private final Core core;
@@ -51,11 +54,17 @@ final class MissedFills {
     private final Set<Shard> demanded = new HashSet<>();
 
     private boolean isLooking;
+
+    /** What neighbours have been seen to have since this replica came back. */
+    private final Map<Shard, ShardRecord> missed = new HashMap<>();
+
     private int returns;
+    private long unsureUntil;
 
     /** @param isUrgent whether a neighbour is silent, so that a shard which is not filled here has no quorum */
     MissedFills(Core core, Links links, Loader loader, LocalReplica local, BooleanSupplier isUrgent) {
         this.core = core;
+        this.unsureUntil = core.nanos();
         this.links = links;
         this.loader = loader;
         this.local = local;
@@ -64,62 +73,64 @@ final class MissedFills {
 
     /** Whether it has yet to get the fills that it missed while it was away. */
     boolean isCatchingUp() {
-        return returns > 0;
+        return returns > 0 && (core.nanos() - unsureUntil < 0 || lacksWhatItMissed());
     }
 
-    /** For a replica that votes without a join. If no neighbour gives it the shards, they are left for later. */
+    private boolean lacksWhatItMissed() {
+        return missed.values().stream().anyMatch(this::lacks);
+    }
+
+    /** For a replica that votes without a join, and so has yet to hear what it has missed. */
     void copyAfterAKill() {
-        catchUpBy(copyFromAVoter());
+        unsureUntil =
+                core.nanos() + TIMEOUTS_ALONE * core.limits().callTimeout().toNanos();
+        catchUpWhile(() -> !core.context().neighbours().isEmpty());
     }
 
-    /** For a replica whose join is ending. It goes on trying while it lacks any of these. */
-    void copyWhileVoting(List<ShardRecord> missed) {
-        boolean[] isCopied = {false};
-        catchUpBy(Async.repeatWhile(
-                () -> !isCopied[0] && core.isOpen() && missed.stream().anyMatch(this::lacks),
-                () -> copyFromAVoter().thenCompose(hasWorked -> {
-                    isCopied[0] = hasWorked;
-                    return hasWorked
-                            ? Async.done()
-                            : Async.sleep(core.loop(), core.limits().probeEvery());
-                })));
+    /** For a replica whose join is ending. */
+    void copyWhileVoting(List<ShardRecord> seen) {
+        seen.forEach(it -> missed.put(it.shard(), it));
+        catchUpWhile(this::lacksWhatItMissed);
     }
 
-    private void catchUpBy(CompletableFuture<?> copies) {
-        returns++;
-        core.bestEffort(copies).thenRun(() -> returns--);
-    }
-
-    /**
-     * Gives whether it has worked. A fill that the replica missed is on both neighbours, so one that votes will do. Each gets
-     * several patient tries, as a process that has just started is slow.
-     */
-    private CompletableFuture<Boolean> copyFromAVoter() {
-        CompletableFuture<Boolean> copied = new CompletableFuture<>();
+    /** A fill that the replica missed is on both neighbours, so one that votes will do. */
+    private void catchUpWhile(BooleanSupplier mayLack) {
+        if (!mayLack.getAsBoolean()) {
+            return;
+        }
+        CompletableFuture<Void> done = new CompletableFuture<>();
         ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
-        List<Holder> neighbours = core.context().neighbours();
-        Async.forEach(neighbours, neighbours.size(), it -> tryToCopy(it, TRIES_AT_A_START, turns, copied))
-                .whenComplete((tried, failure) -> copied.complete(false));
-        return copied;
+        Set<ReplicaId> asked = new HashSet<>();
+        int[] rounds = {0};
+        returns++;
+        done.thenRun(() -> {
+            if (--returns == 0) {
+                missed.clear();
+            }
+        });
+        core.bestEffort(Async.repeatWhile(() -> !done.isDone() && core.isOpen() && mayLack.getAsBoolean(), () -> {
+                    for (Holder neighbour : core.context().neighbours()) {
+                        if (asked.add(neighbour.id())) {
+                            core.bestEffort(tryToCopy(neighbour, turns, done))
+                                    .thenRun(() -> asked.remove(neighbour.id()));
+                        }
+                    }
+                    return Async.sleep(core.loop(), core.restAfter(rounds[0]++));
+                }))
+                .thenRun(() -> done.complete(null));
     }
 
-    private CompletableFuture<Void> tryToCopy(
-            Holder from, int tries, ConcurrencyLimiter turns, CompletableFuture<Boolean> copied) {
+    private CompletableFuture<Void> tryToCopy(Holder from, ConcurrencyLimiter turns, CompletableFuture<Void> done) {
         return links.call(from, PeerCalls.PING, Call.NOTHING)
-                .thenCompose(answer -> turns.pass(
-                                () -> lacking(answer).thenCompose(lacking -> copy(from, lacking, true)))
+                .thenCompose(answer -> turns.pass(() -> lacking(answer).thenCompose(lacking -> {
+                            lacking.forEach(it -> missed.put(it.shard(), it));
+                            return copy(from, lacking, true);
+                        }))
                         .thenRun(() -> {
                             if (answer.voice().voting()) {
-                                copied.complete(true);
+                                done.complete(null);
                             }
-                        }))
-                .exceptionallyCompose(failure -> {
-                    core.reportIfBug(failure);
-                    return tries == 1 || copied.isDone()
-                            ? Async.done()
-                            : Async.sleep(core.loop(), core.limits().retryAfter())
-                                    .thenCompose(rested -> tryToCopy(from, tries - 1, turns, copied));
-                });
+                        }));
     }
 
     /** The storage is live, so its fill is over, and its shard has no replica to spare. */

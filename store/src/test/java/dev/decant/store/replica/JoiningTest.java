@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.ReplicaCalls;
+import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Term;
 import dev.decant.store.port.Disk;
@@ -135,6 +137,53 @@ class JoiningTest {
                     .hasSize(20);
             assertThat(small.bugs).isEmpty();
         }
+    }
+
+    @Test
+    void aCloneOutlastsAPauseOfItsSourceAtAnyPage() {
+        for (int pause = 2; pause < 16; pause++) {
+            TestGroup small = new TestGroup(pause, 1, 3, new TinyLimits(1 << 20));
+            List<Row> rows = small.rows("k", 20, 70);
+            rows.forEach(it -> small.loop.await(small.write("site0", List.of(it))));
+            Node node = small.node(0);
+            node.loseDisk();
+            int syncs = node.disk.syncs + pause;
+            node.start();
+            small.loop.until(() -> node.disk.syncs >= syncs || node.votes(), SOON);
+
+            node.isSilent = true;
+            small.loop.pass(ofSeconds(12));
+            node.isSilent = false;
+
+            small.awaitVotes(ofSeconds(20));
+            assertThat(node.disk.setAside).isZero();
+            assertThat(rows).allMatch(it -> node.has(SHARD, it));
+        }
+    }
+
+    @Test
+    void aKilledReplicaIsNotReadyWhileItsNeighboursRefuseForAWhile() {
+        Shard missed = TestGroup.shard(2);
+        a.kill();
+        List.of(b, c).forEach(it -> loop.await(it.run().markFilled(missed, "t", Lineage.NONE)));
+        List.of(b, c).forEach(Node::kill);
+
+        a.start();
+        loop.pass(ofSeconds(8));
+        assertThat(a.replica.waitingFor()).contains("shards that it missed");
+
+        b.start();
+        loop.until(a::votes, ofSeconds(3));
+        assertThat(a.run().shard(missed).state()).isEqualTo(ShardState.FILLED);
+    }
+
+    @Test
+    void theFirstReplicaOfASiteToStartIsReadyInTheEnd() {
+        List.of(a, b, c).forEach(Node::kill);
+        a.start();
+        loop.pass(ofSeconds(11));
+
+        assertThat(a.replica.waitingFor()).isEmpty();
     }
 
     @Test
