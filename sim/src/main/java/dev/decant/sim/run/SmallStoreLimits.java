@@ -94,4 +94,9 @@ record SmallStoreLimits(
     public Duration erasuresLast() {
         return ofMinutes(2);
     }
+
+    @Override
+    public Duration rollCallEvery() {
+        return Duration.ofSeconds(5);
+    }
 }

@@ -52,7 +52,23 @@ public final class NodeCalls {
     public static final Call<Nothing, Knockers> KNOCKERS =
             new Call<>(89, "knockers", Callee.NODE, Lane.CLIENT, Nothing.class, Knockers.class);
 
+    /** Shows a caller whether its machine was resumed from a snapshot. */
+    public static final Call<Roll, Heard> ROLL =
+            new Call<>(140, "roll", Callee.NODE, Lane.STREAM, Roll.class, Heard.class);
+
     private NodeCalls() {}
+
+    /** @param start the witness's, by its last answer. Zero before the first */
+    public record Roll(
+            @Tag(1) NodeRef node,
+            @Tag(2) long number,
+            @Tag(3) long start) {}
+
+    /** @param confirmed the greatest number of a caller that has heard this start. Any other may be a dead run's, and late */
+    public record Heard(
+            @Tag(1) long start,
+            @Tag(2) long greatest,
+            @Tag(3) long confirmed) {}
 
     public record Knockers(@Tag(1) List<NodeRef> nodes) {}
 

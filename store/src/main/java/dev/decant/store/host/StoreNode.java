@@ -48,6 +48,7 @@ public final class StoreNode implements Network.Service {
     private final RowRoom room;
     private final PeriodicTask learning;
     private final PeriodicTask renewing;
+    private final PeriodicTask calling;
     private final long startedAt;
     private Optional<NodeNote> noted;
     private CompletableFuture<Void> noting = Async.done();
@@ -110,6 +111,9 @@ public final class StoreNode implements Network.Service {
         transfers.serve(own);
         this.knocks = new Knocks(store, self);
         knocks.serve(own);
+        RollCall rollCall = new RollCall(store, self, start.id(), () -> List.copyOf(hosted.values()));
+        rollCall.serve(own);
+        this.calling = new PeriodicTask(ports.loop(), ports.events(), limits::rollCallEvery, rollCall::round);
         noted.ifPresent(this::recall);
     }
 
@@ -128,6 +132,7 @@ public final class StoreNode implements Network.Service {
     public void start() {
         learning.start();
         renewing.start();
+        calling.start();
         noted.ifPresent(note -> note.groups().forEach(this::host));
     }
 
@@ -140,6 +145,7 @@ public final class StoreNode implements Network.Service {
         learning.stop();
         replaced.stop();
         renewing.stop();
+        calling.stop();
         return Async.map(List.copyOf(hosted.values()), it -> it.replica().stop())
                 .thenAccept(stopped -> {});
     }

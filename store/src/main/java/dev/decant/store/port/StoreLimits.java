@@ -181,6 +181,11 @@ public interface StoreLimits {
         return Duration.ofSeconds(2);
     }
 
+    /** A machine that was resumed from a snapshot is found out within this. */
+    default Duration rollCallEvery() {
+        return Duration.ofMillis(250);
+    }
+
     /** How often a silent replica or site is tried. */
     default Duration probeEvery() {
         return Duration.ofSeconds(1);

@@ -52,6 +52,13 @@ public final class Replica {
         return opening == null ? Async.done() : opening.end();
     }
 
+    /** It may have given positions of its log to other rows a second time, so no join can mend it. */
+    public void distrust(String why) {
+        if (opening != null) {
+            opening.fail(new DiskFailure(DiskFailure.Kind.DAMAGED, why, null));
+        }
+    }
+
     /** The run that is open, if there is one. */
     public Optional<LocalReplica> current() {
         return Optional.ofNullable(opening == null ? null : opening.shown);
