@@ -32,7 +32,8 @@ record MachineChecks(World world) {
 
     /** A node may stay on its way for ever beside a dead one, or if its replicas have nowhere to go. */
     private Stream<String> stragglers(int site) {
-        StoreClient client = world.nodes().operator().clientIn(site);
+        // A new one, as each command is: one that has been idle may know only nodes that are gone.
+        StoreClient client = world.nodes().clientIn(site);
         NodeRegister.Standings standings = world.await(client.nodes().standings());
         List<NodeRef> open = world.await(client.nodes().open());
         return world.nodes().nodes().stream()
