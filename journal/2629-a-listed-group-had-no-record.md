@@ -1,6 +1,6 @@
 # A listed group had no record
 
-**Found by** the simulator: seed 30000616 of 030aabb9 (K31). Seed 30008995 (K33) ends in the same words, for a group that only the retired site has founded.
+**Found by** the simulator: seed 30000616 of 030aabb9 (K31). Seed 30008995 (K33) is the same bug: on 7a7b6a39 it passes with this fix alone.
 
 **How it showed.** Feeds failed for good, waiting for "this site's catalog to hear of group". So would erasures, and changes of nodes.
 
