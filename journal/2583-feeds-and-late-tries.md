@@ -17,4 +17,3 @@ A review named the first five as leads. Outside tests then showed two of those, 
 
 - **A feed makes no progress on a row of over 1 MiB.** `ChangeReader` comes down to one entry, and one key's row is always given. `FeedsTest` reads three of 3 MiB.
 - **A round stores no ruling for a 410.** That answer says that the fate of other tries is unknown, and is exempt from their getting the same status. A try that a server with an older view applies is an ordinary round, with a ruling that later tries find first. The harm was in batches, whose later ops now get 410 too.
-- **A token's first batches cost 1 each.** They are let in for that, and charged in full when they end, as a debt. So the burst is bounded by the 32 batches that a token may have under way, and the rate holds over time.
