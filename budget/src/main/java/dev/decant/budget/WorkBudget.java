@@ -3,6 +3,7 @@ package dev.decant.budget;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.support.Bugs;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -75,7 +76,7 @@ public class WorkBudget {
     public void start() {
         long every = SAMPLE_EVERY.toMillis();
         Executors.newSingleThreadScheduledExecutor(Pools.named("background-budget"))
-                .scheduleWithFixedDelay(this::sample, every, every, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(Bugs.guarded(this::sample), every, every, TimeUnit.MILLISECONDS);
     }
 
     /** Waits for a turn, and pays for work that another thread does. */

@@ -135,6 +135,7 @@ public final class ServerProcess {
         PrometheusMeterRegistry meters = Meters.of(loop);
         UdpWakeupChannel wakeup = new UdpWakeupChannel(loop, resolve(config.advertisedHost()));
         EventListener events = new LoggingEventListener(meters);
+        loop.reportBugsTo(events);
         StoreClient store = config.store().open(loop, config.site(), config.lease(), events);
         Ports own = StorePorts.of(store, wakeup);
         UpgradeWatch upgrade = new UpgradeWatch(own, config.storage() != null);

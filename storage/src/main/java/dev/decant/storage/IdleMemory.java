@@ -3,6 +3,7 @@ package dev.decant.storage;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.decant.budget.Pools;
 import dev.decant.os.NativeHeap;
+import dev.decant.protocol.support.Bugs;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Executors;
@@ -25,7 +26,7 @@ final class IdleMemory {
     static void watch() {
         long every = LOOK_EVERY.toMillis();
         Executors.newSingleThreadScheduledExecutor(Pools.named("idle-memory"))
-                .scheduleWithFixedDelay(new IdleMemory()::look, every, every, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(Bugs.guarded(new IdleMemory()::look), every, every, TimeUnit.MILLISECONDS);
     }
 
     private void look() {

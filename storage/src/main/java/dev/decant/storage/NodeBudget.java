@@ -50,10 +50,10 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     }
 
     private void sample(ProtocolLoop loop) {
+        loop.inStep(SAMPLE_EVERY, () -> sample(loop));
         long spent = budget.spentNanos() - spentNanos;
         spentNanos += spent;
         budget.restrainTo(restraint.sample(spent > QUIET_NANOS));
-        loop.inStep(SAMPLE_EVERY, () -> sample(loop));
     }
 
     @Override

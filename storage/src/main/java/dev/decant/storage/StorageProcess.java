@@ -60,6 +60,7 @@ final class StorageProcess {
     private final Systemd systemd = new Systemd();
     private volatile NodeCalls.Report report;
     private boolean isStopping;
+    private int looksUnready = 1;
 
     private StorageProcess(StorageConfig config, NettyLoop loop) throws IOException {
         this.config = config;
@@ -75,6 +76,7 @@ final class StorageProcess {
         disks = new RocksDisks(setup, Proofs.ofMachine(), loop, diskBudget, diskBudget);
         network = new WireNetwork(loop, config.credentials());
         NodePorts ports = new NodePorts(loop, network, disks, workers, new LoggingEventListener(meters));
+        loop.reportBugsTo(ports.events());
         node = onLoop(() -> new StoreNode(
                         ports,
                         config.node(),
@@ -124,7 +126,7 @@ final class StorageProcess {
         IdleMemory.watch();
         CompletableFuture.runAsync(node::start, loop).join();
         listen(config.http(), status::listen);
-        loop.execute(() -> look(1));
+        loop.execute(this::look);
     }
 
     private void awaitSafeStop(CompletableFuture<?> orElse) {
@@ -163,10 +165,11 @@ final class StorageProcess {
     }
 
     /** Keeps the report for the metrics, and says in the log what a node that is not ready waits for. */
-    private void look(int looksUnready) {
+    private void look() {
         if (isStopping) {
             return;
         }
+        loop.inStep(LOOK_EVERY, this::look);
         report = node.report();
         if (report.replicas().stream().anyMatch(it -> it.id().group() == Group.CATALOG)) {
             loop.keepInStep();
@@ -181,8 +184,7 @@ final class StorageProcess {
                 || (config.cluster() == null && !node.hasCluster() && looksUnready >= LOOKS_BETWEEN_COMPLAINTS)) {
             systemd.started();
         }
-        int next = report.isReady() ? 0 : looksUnready + 1;
-        loop.inStep(LOOK_EVERY, () -> look(next));
+        looksUnready = report.isReady() ? 0 : looksUnready + 1;
     }
 
     private <T> CompletableFuture<T> onLoop(Supplier<T> step) {

@@ -5,6 +5,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.call.Call;
@@ -12,7 +13,6 @@ import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
-import dev.decant.store.transfer.Barriers;
 import dev.decant.store.transfer.Moment;
 import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
@@ -49,9 +49,13 @@ public final class AgreementBoard {
     /**
      * @param beacons clients can read all of the flow that was acknowledged before any of these
      * @param waitingFor why there are no later ones, or empty
+     * @param reason the code of its {@link Reason}
      */
-    public record Echo(@Tag(1) List<Moment> beacons, @Tag(2) String waitingFor) {
-        static final Echo NONE = new Echo(List.of(), "");
+    public record Echo(
+            @Tag(1) List<Moment> beacons,
+            @Tag(2) String waitingFor,
+            @Tag(64) int reason) {
+        static final Echo NONE = new Echo(List.of(), "", 0);
 
         Optional<Duration> ageAt(Moment moment) {
             return beacons.stream().flatMap(it -> moment.since(it).stream()).min(Comparator.naturalOrder());
@@ -116,16 +120,20 @@ public final class AgreementBoard {
             Map<String, Long> stamps = rows.stream().collect(Collectors.toMap(MetadataRow::key, MetadataRow::stamp));
             List<MetadataRow> next = new ArrayList<>();
             beacons.forEach((flow, read) -> next.add(new MetadataRow(
-                    flow.key(), stamps.getOrDefault(flow.key(), 0L) + 1, Tagged.encode(new Echo(read, "")))));
+                    flow.key(), stamps.getOrDefault(flow.key(), 0L) + 1, Tagged.encode(new Echo(read, "", 0)))));
             return ports.metadata().write(ECHOES, next);
         });
     }
 
-    CompletableFuture<Void> explain(Flow flow, String waitingFor) {
+    CompletableFuture<Void> explain(Flow flow, Throwable failure) {
+        String waitingFor = String.valueOf(Async.cause(failure).getMessage());
         return replace(
                 ECHOES,
                 flow.key(),
-                last -> new Echo(last.map(AgreementBoard::echoOf).orElse(Echo.NONE).beacons, waitingFor));
+                last -> new Echo(
+                        last.map(AgreementBoard::echoOf).orElse(Echo.NONE).beacons,
+                        waitingFor,
+                        Reason.of(failure).code()));
     }
 
     CompletableFuture<Function<Flow, Echo>> echoes() {
@@ -186,7 +194,8 @@ public final class AgreementBoard {
     public CompletableFuture<Boolean> hasBacklog() {
         return echoes().thenApply(echoes -> placements().stream()
                 .flatMap(it -> flows(it.name(), List.of(settings.site())))
-                .anyMatch(flow -> echoes.apply(flow).waitingFor.contains(Barriers.BACKLOG)));
+                .map(echoes)
+                .anyMatch(echo -> Reason.of(echo.reason, echo.waitingFor) == Reason.BACKLOG));
     }
 
     List<Placement> placements() {

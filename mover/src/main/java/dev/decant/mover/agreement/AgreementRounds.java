@@ -142,9 +142,8 @@ public final class AgreementRounds {
                                 placement -> tidier.withAllGroups(placement).thenCompose(all -> cover(flow, all))))
                         .thenCompose(tidied -> echo(flow, beacons))
                         .thenApply(echoed -> beacons.size() >= settings.sites().size()))
-                .exceptionallyCompose(failure -> board.explain(
-                                flow, String.valueOf(Async.cause(failure).getMessage()))
-                        .thenCompose(explained -> CompletableFuture.failedFuture(failure)));
+                .exceptionallyCompose(failure ->
+                        board.explain(flow, failure).thenCompose(explained -> CompletableFuture.failedFuture(failure)));
     }
 
     private CompletableFuture<Void> cover(Flow flow, Placement placement) {

@@ -135,10 +135,10 @@ final class Surveyor {
                         seed -> Async.bestEffort(store.quorums()
                                 .peers()
                                 .greet(seed, store.limits().callTimeout())
-                                .thenAccept(greeting -> {
-                                    store.charters().adopt(greeting.charter().orElseThrow());
+                                .thenAccept(greeting -> greeting.charter().ifPresent(told -> {
+                                    store.charters().adopt(told);
                                     nodes.put(greeting.node().name(), greeting.node());
-                                }))))
+                                })))))
                 .thenCompose(greeted -> Async.map(
                         catalogsIn(site),
                         it -> Async.bestEffort(store.catalogHolders().readFromSeats(it.id()))))

@@ -107,6 +107,14 @@ final class BatchItemExecutor {
         return moves.changePauses(table, move, Pauses::liftPauseOfBatch);
     }
 
+    private CompletableFuture<Void> liftPauseUnlessOver(String table, String move) {
+        return liftPause(table, move)
+                .thenAccept(lifted -> {})
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof RequestRefused
+                        ? Async.done()
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     private CompletableFuture<Seen> refused(BatchItem item, RequestRefused refusal) {
         return switch (refusal.code()) {
             case "same-shape" ->
@@ -186,7 +194,7 @@ final class BatchItemExecutor {
                     .filter(move -> move.order().terms().batch().equals(header.name()))
                     .filter(move -> move.pauses().isPausedByBatch())
                     .ifPresent(move -> Async.bestEffort(
-                            liftPause(item.table(), move.order().moveId())));
+                            liftPauseUnlessOver(item.table(), move.order().moveId())));
             return table;
         });
     }

@@ -78,7 +78,7 @@ public final class TableCommandQueue {
         CompletableFuture<T> result = last.getOrDefault(table, Async.done())
                 .thenCompose(free -> lookUnlessLate(table, asked))
                 .thenCompose(change);
-        CompletableFuture<Void> ended = batchingDelay.during(Async.bestEffort(result));
+        CompletableFuture<Void> ended = batchingDelay.during(Async.ended(result));
         last.put(table, ended);
         ended.thenRun(() -> last.remove(table, ended));
         return result;

@@ -1,10 +1,57 @@
 package dev.decant.protocol.port;
 
+import dev.decant.protocol.row.Coded;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A call did not succeed in time. If it was a write, nobody knows whether it will take effect. */
-public sealed class Unavailable extends RuntimeException permits Overloaded {
+public sealed class Unavailable extends RuntimeException implements ExpectedFailure permits Overloaded {
     private static final long serialVersionUID = 1;
+
+    /** Those that a caller acts on. */
+    public enum Reason implements Coded {
+        OTHER(1, ""),
+        /** The replica then copies the shard at once, if a neighbour has it. */
+        NOT_FILLED(2, "not filled"),
+        /** It stops a fill, though a quorum has room: nothing else would keep moves from leaving tables on two replicas for good. A node that is quite full has failed, and is passed over like a dead one. */
+        NEARLY_FULL(3, "nearly full"),
+        /** The other site answers, and its writes are slow to come. */
+        BACKLOG(4, "a backlog of writes");
+
+        private final int code;
+        private final String words;
+
+        Reason(int code, String words) {
+            this.code = code;
+            this.words = words;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
+
+        /** Processes of 0.5.0 send no code, and look for these in the message. */
+        public String words() {
+            return words;
+        }
+
+        public static Reason of(Throwable failure) {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            return cause instanceof Unavailable unavailable ? unavailable.reason : OTHER;
+        }
+
+        /** As another process has told it. */
+        public static Reason of(int code, String message) {
+            return Stream.of(values())
+                    .filter(it -> it != OTHER && (code == 0 ? message.contains(it.words) : code == it.code))
+                    .findFirst()
+                    .orElse(OTHER);
+        }
+    }
+
+    private final Reason reason;
 
     /** The message is shown to operators, so it names what did not answer. */
     public Unavailable(String message) {
@@ -12,7 +59,12 @@ public sealed class Unavailable extends RuntimeException permits Overloaded {
     }
 
     public Unavailable(String message, @Nullable Throwable cause) {
+        this(Reason.OTHER, message, cause);
+    }
+
+    public Unavailable(Reason reason, String message, @Nullable Throwable cause) {
         super(message, cause, false, false);
+        this.reason = reason;
     }
 
     public static Unavailable hungUp() {

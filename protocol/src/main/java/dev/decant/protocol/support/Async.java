@@ -85,8 +85,18 @@ public final class Async {
                 .thenApply(all -> calls.stream().map(CompletableFuture::join).toList());
     }
 
-    /** For calls that only save time or inform: their failure changes nothing. */
+    /** For calls that only save time or inform, or will be tried again. It never fails, but reports {@link Bugs}. */
     public static CompletableFuture<Void> bestEffort(CompletableFuture<?> call) {
+        return call.handle((result, failure) -> {
+            if (failure != null) {
+                Bugs.reportIfBug(failure);
+            }
+            return null;
+        });
+    }
+
+    /** Only waits, for a call whose outcome another hears. */
+    public static CompletableFuture<Void> ended(CompletableFuture<?> call) {
         return call.handle((result, failure) -> null);
     }
 

@@ -1,18 +1,16 @@
 package dev.decant.protocol.support;
 
-import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
-import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.row.CorruptRow;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Work that a process does again and again, one round at a time, whether or not the last round failed. */
 public final class PeriodicTask {
+    private static final Duration REST_AFTER_A_BUG = Duration.ofSeconds(1);
+
     private final ProtocolLoop loop;
     private final EventListener events;
     private final Supplier<Duration> rest;
@@ -64,7 +62,7 @@ public final class PeriodicTask {
             if (failure != null) {
                 reportIfBug(events, "", failure);
             }
-            loop.within(hurried && failure == null ? Duration.ZERO : rest.get(), () -> {
+            loop.within(hurried && failure == null ? Duration.ZERO : nextRest(), () -> {
                 if (started && rounds == thisRound) {
                     run();
                 }
@@ -72,20 +70,21 @@ public final class PeriodicTask {
         });
     }
 
-    /** Stores fail and rows rot. Anything else is our own mistake, and must not pass in silence. */
+    private Duration nextRest() {
+        try {
+            return rest.get();
+        } catch (RuntimeException e) {
+            reportIfBug(events, "", e);
+            return REST_AFTER_A_BUG;
+        }
+    }
+
+    /** By the policy of {@link Bugs}, with a subject. */
     public static void reportIfBug(Ports ports, String subject, Throwable failure) {
         reportIfBug(ports.events(), subject, failure);
     }
 
     public static void reportIfBug(EventListener events, String subject, Throwable failure) {
-        Throwable cause = Async.cause(failure);
-        if (!(cause instanceof Unavailable || cause instanceof CorruptRow)) {
-            String where = Stream.of(cause.getStackTrace())
-                    .filter(frame -> !frame.getClassName().startsWith("java."))
-                    .findFirst()
-                    .map(frame -> " at " + frame)
-                    .orElse("");
-            events.record(Event.INVARIANT_BROKEN, subject, cause + where);
-        }
+        Bugs.reportIfBug(events, subject, failure);
     }
 }

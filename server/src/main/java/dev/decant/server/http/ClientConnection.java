@@ -1,6 +1,7 @@
 package dev.decant.server.http;
 
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.Bugs;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -308,7 +309,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Cal
             if (isOpen() && decoder.waitingBytes() < READ_AHEAD_BYTES) {
                 channel.read();
             }
-            loop.schedule(afterThePoll, 0, TimeUnit.NANOSECONDS);
+            loop.schedule(Bugs.guarded(afterThePoll), 0, TimeUnit.NANOSECONDS);
         });
     }
 

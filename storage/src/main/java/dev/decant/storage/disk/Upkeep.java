@@ -1,7 +1,7 @@
 package dev.decant.storage.disk;
 
 import dev.decant.budget.Pools;
-import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.Bugs;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.Disks;
 import java.io.File;
@@ -292,9 +292,7 @@ final class Upkeep implements AutoCloseable {
                 action.accept(disk);
             } catch (RuntimeException e) {
                 // Of a disk's failure its replica has been told.
-                if (!(Async.cause(e) instanceof DiskFailure)) {
-                    LOG.error("the upkeep of {} failed", disk.database().folder(), e);
-                }
+                Bugs.reportIfBug(e);
             }
         }
     }
@@ -303,7 +301,7 @@ final class Upkeep implements AutoCloseable {
     private void every(Duration period, Runnable task) {
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Pools.named("disk-upkeep"));
         timers.add(timer);
-        timer.scheduleWithFixedDelay(task, period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
+        timer.scheduleWithFixedDelay(Bugs.guarded(task), period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Waits for what is under way, which uses the engine. */

@@ -1,6 +1,7 @@
 package dev.decant.store.call;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Holder;
@@ -90,7 +91,10 @@ public final class Peers {
                     ByteBuffer in = ByteBuffer.wrap(answer);
                     AnswerHead head = Tagged.decodeHead(AnswerHead.class, in);
                     if (!head.refusal().isEmpty()) {
-                        throw new Unavailable("node " + to.name() + ": " + head.refusal());
+                        throw new Unavailable(
+                                Reason.of(head.reason(), head.refusal()),
+                                "node " + to.name() + ": " + head.refusal(),
+                                null);
                     }
                     if (head.leaseMillis() > 0) {
                         onLease.accept(Duration.ofMillis(head.leaseMillis()));

@@ -34,9 +34,6 @@ public final class ReplicaCalls {
     public static final Call<Cover, Marks> COVER =
             new Call<>(5, "cover", Callee.VOTER, Lane.STREAM, Cover.class, Marks.class);
 
-    /** How the refusal ends if the shard is unfilled. The replica then copies it at once, if a neighbour has it. */
-    public static final String NOT_FILLED = "not filled";
-
     private ReplicaCalls() {}
 
     /**

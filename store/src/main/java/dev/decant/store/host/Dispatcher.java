@@ -2,6 +2,7 @@ package dev.decant.store.host;
 
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.AnswerHead;
@@ -17,7 +18,6 @@ import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
-import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.Network;
 import dev.decant.store.replica.LocalReplica;
 import java.nio.ByteBuffer;
@@ -68,7 +68,8 @@ record Dispatcher(
                     new AnswerHead(
                             "",
                             Optional.of(voice),
-                            Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0),
+                            Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0,
+                            0),
                     body);
         });
     }
@@ -100,11 +101,14 @@ record Dispatcher(
 
     private byte[] refusal(Throwable failure) {
         Throwable cause = Async.cause(failure);
-        if (!(cause instanceof DiskFailure)) {
-            PeriodicTask.reportIfBug(events, self.name(), cause);
-        }
+        PeriodicTask.reportIfBug(events, self.name(), cause);
         String why = cause.getMessage();
         return Tagged.encode(
-                new AnswerHead(why == null || why.isEmpty() ? cause.toString() : why, Optional.empty()), Call.NOTHING);
+                new AnswerHead(
+                        why == null || why.isEmpty() ? cause.toString() : why,
+                        Optional.empty(),
+                        0,
+                        Reason.of(cause).code()),
+                Call.NOTHING);
     }
 }

@@ -1,9 +1,10 @@
 package dev.decant.store.port;
 
+import dev.decant.protocol.port.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 
 /** A disk could not do what it was asked. If that was a write, the disk may have it when it is opened again. */
-public final class DiskFailure extends RuntimeException {
+public final class DiskFailure extends RuntimeException implements ExpectedFailure {
     private static final long serialVersionUID = 1;
 
     public enum Kind {

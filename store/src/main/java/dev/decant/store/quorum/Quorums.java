@@ -2,6 +2,7 @@ package dev.decant.store.quorum;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
@@ -373,9 +374,7 @@ public final class Quorums {
                         failure == null
                                 ? holder + " does not vote"
                                 : String.valueOf(Async.cause(failure).getMessage()));
-                if (isRepeatable
-                        && !quorum.isDone()
-                        && reasons.get(reasons.size() - 1).endsWith(ReplicaCalls.NOT_FILLED)) {
+                if (isRepeatable && !quorum.isDone() && failure != null && Reason.of(failure) == Reason.NOT_FILLED) {
                     awaitFill(holder);
                 }
                 if (isRepeatable && failure == null && !holder.admitted()) {

@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
@@ -54,8 +55,10 @@ final class ClientCalls {
             fills.demand(record.shard());
         }
         if (record.state() != ShardState.FILLED) {
-            throw new Unavailable("storage " + record.shard().storage() + " is not here: its shard is "
-                    + (record.state().isSealed() ? "sealed" : ReplicaCalls.NOT_FILLED));
+            String why = "storage " + record.shard().storage() + " is not here: its shard is ";
+            throw record.state().isSealed()
+                    ? new Unavailable(why + "sealed")
+                    : new Unavailable(Reason.NOT_FILLED, why + Reason.NOT_FILLED.words(), null);
         }
     }
 

@@ -127,12 +127,7 @@ record Core(
 
     /** For work that will be tried again anyway. */
     CompletableFuture<Void> bestEffort(CompletableFuture<?> work) {
-        return work.handle((result, failure) -> {
-            if (failure != null) {
-                reportIfBug(failure);
-            }
-            return null;
-        });
+        return Async.bestEffort(work);
     }
 
     void reportIfBug(Throwable failure) {

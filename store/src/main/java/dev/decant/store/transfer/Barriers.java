@@ -1,6 +1,7 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.SharedRounds;
 import dev.decant.store.call.Answer;
@@ -21,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
  * replica in each site does not delay it.
  */
 public final class Barriers {
-    /** A barrier's failure has these words if the other site answers, and its writes are slow to come. */
-    public static final String BACKLOG = "a backlog of writes";
 
     private static final int MOST_DOUBLINGS = 6;
 
@@ -103,7 +102,8 @@ public final class Barriers {
                                         advances.merge(barrier.group, 1L, Long::sum);
                                     }
                                     throw new Unavailable(
-                                            barrier.to + " to take " + BACKLOG + " from " + barrier.from,
+                                            Reason.BACKLOG,
+                                            barrier.to + " to take " + Reason.BACKLOG.words() + " from " + barrier.from,
                                             Async.cause(failure));
                                 })));
     }

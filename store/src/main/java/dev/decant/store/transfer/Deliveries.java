@@ -2,6 +2,7 @@ package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -27,11 +28,6 @@ import org.jspecify.annotations.Nullable;
  * copy the whole shard from a neighbour. But a paused node must not hold up a move.
  */
 final class Deliveries {
-    /**
-     * A refusal that says this stops the fill, though a quorum has room: nothing else would keep moves from leaving tables on two
-     * replicas for good. A node that is quite full has failed, and is passed over like a dead one.
-     */
-    static final String NEARLY_FULL = "nearly full";
 
     /** For each core of its budget, a node sends this much in a second. That takes about the whole core at each end. */
     private static final double BYTES_PER_CORE = 400e6;
@@ -85,10 +81,6 @@ final class Deliveries {
         return delivery.done;
     }
 
-    private static boolean isNearlyFull(Throwable refusal) {
-        return String.valueOf(Async.cause(refusal).getMessage()).contains(NEARLY_FULL);
-    }
-
     private final class Delivery {
         final CompletableFuture<Void> done = new CompletableFuture<>();
         final long began = loop.nanos();
@@ -111,7 +103,7 @@ final class Deliveries {
                 boolean areSilent = awaited.stream()
                         .allMatch(it -> silent.contains(it.node().name()));
                 loop.after(areSilent ? took : grace.plus(took.multipliedBy(2)), this::goOn);
-            } else if (failure != null && (lacking > awaited.size() || isNearlyFull(failure))) {
+            } else if (failure != null && (lacking > awaited.size() || Reason.of(failure) == Reason.NEARLY_FULL)) {
                 done.completeExceptionally(failure);
             } else if (awaited.isEmpty()) {
                 done.complete(null);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
@@ -256,8 +257,11 @@ final class PieceReceiver {
         long reserved = Seating.Host.reservedOf(space.usedBytes() + space.freeBytes());
         if (bytes > 0 && space.freeBytes() - bytes < reserved) {
             boolean isFull = space.freeBytes() < bench.limits().leastFreeBytes();
-            throw new Unavailable("it has no room on its disk, which is %s: %d MiB are free"
-                    .formatted(isFull ? "full" : Deliveries.NEARLY_FULL, space.freeBytes() >> 20));
+            throw new Unavailable(
+                    isFull ? Reason.OTHER : Reason.NEARLY_FULL,
+                    "it has no room on its disk, which is %s: %d MiB are free"
+                            .formatted(isFull ? "full" : Reason.NEARLY_FULL.words(), space.freeBytes() >> 20),
+                    null);
         }
     }
 }

@@ -10,6 +10,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.Bugs;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.call.AnswerHead;
 import dev.decant.store.call.Call;
@@ -68,6 +69,7 @@ final class TestGroup implements GroupViews {
     private long versions;
 
     TestGroup(long seed, int sites, int seats, StoreLimits limits) {
+        Bugs.reportThoseOfThisThreadTo(this::record);
         this.loop = new TestLoop(seed);
         this.limits = limits;
         group = new Group(ID, "hot", false, seats, List.of());

@@ -1,6 +1,8 @@
 package dev.decant.wire.process;
 
+import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Bugs;
 import io.netty.channel.EventLoop;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
@@ -45,6 +47,23 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
         this.common = new Ticks(nanos() - intoCycle);
     }
 
+    /** Those of the whole process, also what ends any other thread. Once this loop is closing, its refusals are none. */
+    public void reportBugsTo(EventListener events) {
+        Bugs.reportTo((event, subject, detail) -> {
+            if (!group.isShuttingDown()) {
+                events.record(event, subject, detail);
+            }
+        });
+        Thread.setDefaultUncaughtExceptionHandler((ended, bug) -> {
+            if (group.isShuttingDown()) {
+                // The log is closed too, and this may be why the process ends.
+                bug.printStackTrace();
+            } else {
+                Bugs.report(bug);
+            }
+        });
+    }
+
     /** Has all routine work run {@linkplain #inStep in step}. For a process of which a site has few. */
     public void keepInStep() {
         own = common;
@@ -52,7 +71,7 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
 
     /** Runs the task at the next multiple of a part of a second, which is the same moment in other processes. */
     public void atNext(Duration period, Runnable task) {
-        thread.schedule(task, nextMultipleOf(period) - nanos(), TimeUnit.NANOSECONDS);
+        thread.schedule(Bugs.guarded(task), nextMultipleOf(period) - nanos(), TimeUnit.NANOSECONDS);
     }
 
     long nextMultipleOf(Duration period) {
@@ -69,7 +88,7 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
     public Future<?> lookBy(long deadline, Runnable look) {
         long now = nanos();
         long atTick = deadline - now + common.untilNext(deadline, Ticks.SECOND) - Ticks.SECOND;
-        return thread.schedule(look, atTick > 0 ? atTick : deadline - now, TimeUnit.NANOSECONDS);
+        return thread.schedule(Bugs.guarded(look), atTick > 0 ? atTick : deadline - now, TimeUnit.NANOSECONDS);
     }
 
     /** Runs a step on the loop, and waits for its end. Only another thread may ask. */
@@ -96,22 +115,22 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
 
     @Override
     public void after(Duration delay, Runnable task) {
-        thread.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+        thread.schedule(Bugs.guarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void within(Duration delay, Runnable task) {
-        thread.schedule(task, own.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
+        thread.schedule(Bugs.guarded(task), own.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void inStep(Duration delay, Runnable task) {
-        thread.schedule(task, common.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
+        thread.schedule(Bugs.guarded(task), common.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void execute(Runnable task) {
-        thread.execute(task);
+        thread.execute(Bugs.guarded(task));
     }
 
     @Override

@@ -1,0 +1,26 @@
+package dev.decant.sim;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.sim.check.Violation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SilentFailuresTest {
+    @Test
+    void aBugInWorkThatMayFailEndsTheRun() {
+        World world = World.small(1, List.of("east"));
+        Async.bestEffort(failedFuture(new Unavailable("a node")));
+        world.runFor(Duration.ofSeconds(1));
+
+        Async.bestEffort(failedFuture(new IllegalStateException("broken")));
+
+        assertThatThrownBy(() -> world.runFor(Duration.ofSeconds(1)))
+                .isInstanceOf(Violation.class)
+                .hasMessageContainingAll("broken", "SilentFailuresTest.java");
+    }
+}
