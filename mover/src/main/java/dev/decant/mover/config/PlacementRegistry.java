@@ -12,6 +12,7 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -130,7 +131,11 @@ public final class PlacementRegistry {
 
     /** Refuses a short name that is in use on another ring, and another profile or other sites for groups that have been made. */
     public CompletableFuture<Void> requireCompatible(Placement wanted) {
-        return settle().thenRun(() -> known.values().stream()
+        return settle().thenRun(() -> requireCompatible(wanted, known.values()));
+    }
+
+    public static void requireCompatible(Placement wanted, Collection<Placement> others) {
+        others.stream()
                 .filter(it -> it.name().equals(wanted.name())
                         ? it.cold() != wanted.cold() || !it.sites().equals(wanted.sites())
                         : it.shortName().equals(wanted.shortName()) && !it.closed())
@@ -145,7 +150,7 @@ public final class PlacementRegistry {
                                             it.cold() ? "cold" : "hot",
                                             it.ring(),
                                             it.sites().isEmpty() ? "every site" : String.join(", ", it.sites())));
-                }));
+                });
     }
 
     /**

@@ -10,6 +10,7 @@ import dev.decant.store.catalog.Founder;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.NodeRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,11 +26,7 @@ public record ClusterFounder(StoreClient store) {
         return new Founder(store)
                 .found(sites, nodes, catalogRing)
                 .thenCompose(charter -> recorded()
-                        .thenCompose(names -> Async.map(
-                                placements.stream()
-                                        .filter(it -> !names.contains(it.name()))
-                                        .toList(),
-                                this::withGroups))
+                        .thenCompose(known -> Async.map(missing(placements, known), this::withGroups))
                         .thenCompose(made -> store.metadata()
                                 .write(
                                         PlacementRegistry.PARTITION,
@@ -51,9 +48,25 @@ public record ClusterFounder(StoreClient store) {
                 .thenApply(placement::withGroups);
     }
 
-    private CompletableFuture<List<String>> recorded() {
+    /** One that an operator has removed stays so. */
+    private static List<Placement> missing(List<Placement> planned, List<Placement> known) {
+        List<Placement> missing = new ArrayList<>();
+        for (Placement wanted : planned) {
+            List<Placement> same =
+                    known.stream().filter(it -> it.name().equals(wanted.name())).toList();
+            PlacementRegistry.requireCompatible(wanted, same.isEmpty() ? known : same);
+            if (same.isEmpty()) {
+                missing.add(wanted);
+            }
+        }
+        return missing;
+    }
+
+    private CompletableFuture<List<Placement>> recorded() {
         return MetadataReads.all(this::settle, Limits.STANDARD.partitionPageLines())
-                .thenApply(rows -> rows.stream().map(MetadataRow::key).toList());
+                .thenApply(rows -> rows.stream()
+                        .map(it -> Placement.of(it.key(), it.value()))
+                        .toList());
     }
 
     private CompletableFuture<List<MetadataRow>> settle(String from, int limit) {
