@@ -1,11 +1,12 @@
-// release: 321ddb68
+// release: 7a7b6a39
 // cluster: --sites 2 --nodes 3 --shared-ring --servers 2 --movers 2 --delay 40ms --node-heap 384
-// Every process of the first release with format 3 restarts on this one, in turn, under checked traffic, and no request may fail.
-// A table moves in every mixture of the two. ORDER=mover,server,storage takes the roles in another order.
+// Every process of 0.5.0 restarts on this release, in turn, under checked traffic, and no request may fail.
+// A table moves in every mixture of the two. ORDER=mover,server,storage takes the roles in another order, and FROM_COMMIT=321ddb68 begins on the first release with format 3.
 'use strict';
-const {cluster, east, west, probe, say, now, alive, until, decant, starting} = require('../lib');
-const {traffic, same, contents, move} = require('../lib-upgrade'), {filled} = require('../lib-history');
-const {install, awaitThisRelease, storeEverything} = require('../lib-first-format-3');
+process.env.FROM_COMMIT ??= '7a7b6a39';
+const {cluster, east, west, probe, say, now, alive, until, decant, starting} = require('./lib');
+const {traffic, same, contents, move} = require('./lib-upgrade'), {filled} = require('./lib-history');
+const {install, awaitThisRelease, storeEverything} = require('./lib-first-format-3');
 
 async function restart(p) {
   process.kill(now(p).pid, 'SIGTERM');
