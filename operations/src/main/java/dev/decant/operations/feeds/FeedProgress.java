@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Tells an erasure how far this site's feeds have come. */
+/**
+ * Tells an erasure how far this site's feeds have come for their widest readers. An ack of a narrower scope does not count, since
+ * a wider reader is still owed those changes, and no narrower one is further behind.
+ */
 public record FeedProgress(MetadataStore metadata, int pageLines) implements Erasures.FeedPositions {
     @Override
     public CompletableFuture<Map<String, LogVector>> of(String table, long group) {
@@ -21,7 +24,7 @@ public record FeedProgress(MetadataStore metadata, int pageLines) implements Era
                                 .filter(it -> table.startsWith(it.tablePrefix()))
                                 .toList(),
                         1,
-                        feed -> store.positions(feed.id(), table, List.of(group))
+                        feed -> store.positions(feed.id(), feed.tablePrefix(), List.of(group))
                                 .thenAccept(found ->
                                         positions.put(feed.name(), found.get(0).vector()))))
                 .thenApply(read -> positions);
