@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.feeds.Feed;
 import dev.decant.operations.feeds.FeedPage;
+import dev.decant.operations.feeds.FeedPosition;
+import dev.decant.operations.feeds.FeedProgress;
 import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +64,46 @@ class FeedsTest {
         assertThat(stuck).allMatch(CompletableFuture::isDone);
     }
 
+    @Test
+    void oneReaderTakesNotAllTurnsAndThoseWithoutOneAreRefusedInASecond() {
+        Feed cold = feedOf("cold");
+        Feed hot = feedOf("hot");
+        put("hot", "k", 1);
+        world.nodes()
+                .nodesOf("cold", 0)
+                .forEach(it -> it.machine().pause(Duration.ofMillis(1500).toNanos()));
+        List<CompletableFuture<Boolean>> refused = Stream.generate(() -> server.ask(role -> role.feeds()
+                        .read(cold, new FeedQuery("greedy", "cold", 0, 1, 100, Duration.ZERO), () -> true)
+                        .handle((page, failure) -> failure != null && Async.cause(failure) instanceof Overloaded)))
+                .limit(100)
+                .toList();
+        world.runFor(Duration.ofMillis(100));
+
+        assertThat(world.await(read(hot)).changes()).hasSize(1);
+
+        assertThat(refused.stream().filter(world::await).count()).isBetween(90L, 99L);
+    }
+
+    @Test
+    void anErasureGoesByTheWidestReadersAcks() {
+        feedOf("hot");
+        Feed all = world.await(server.ask(role -> role.feeds().create("all", "")));
+        put("hot", "k", 1);
+        FeedProgress progress = new FeedProgress(
+                world.ports(world.boot("eraser", "east"), (event, subject, detail) -> {})
+                        .metadata(),
+                100);
+
+        for (String scope : List.of("hot", "")) {
+            FeedPage page = world.await(read(all, scope));
+            world.await(server.ask(role -> role.feeds().acknowledge(all, page.ack())));
+            FeedPosition acked = page.ack().positions().get(0);
+
+            assertThat(world.await(progress.of("hot", acked.group())).get("all").covers(acked.vector()))
+                    .isEqualTo(scope.isEmpty());
+        }
+    }
+
     /** Of a new table that is named as its placement. */
     private Feed feedOf(String name) {
         world.await(server.ask(role -> role.tables().create(name, name, 1, Optional.empty(), "test")));
@@ -73,7 +117,12 @@ class FeedsTest {
     }
 
     private CompletableFuture<FeedPage> read(Feed feed) {
+        return read(feed, feed.tablePrefix());
+    }
+
+    /** Each feed has a reader of its own. */
+    private CompletableFuture<FeedPage> read(Feed feed, String scope) {
         return server.ask(role ->
-                role.feeds().read(feed, new FeedQuery(feed.tablePrefix(), 0, 1, 100, Duration.ZERO), () -> true));
+                role.feeds().read(feed, new FeedQuery(feed.name(), scope, 0, 1, 100, Duration.ZERO), () -> true));
     }
 }

@@ -6,10 +6,11 @@ import java.util.List;
 /**
  * What one call asks of a feed.
  *
+ * @param reader who asks. No one of them gets all of a server's turns
  * @param scope see {@link Feed#scopeFor}
  * @param patience how long to wait for a first change
  */
-public record FeedQuery(String scope, int segment, int segments, int limit, Duration patience) {
+public record FeedQuery(String reader, String scope, int segment, int segments, int limit, Duration patience) {
     /** A segment is a share of the groups. Positions are kept by group, so consumers may change their number at any time. */
     List<Long> shareOf(List<Long> groups) {
         return groups.subList(

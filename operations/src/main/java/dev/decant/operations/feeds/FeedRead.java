@@ -7,7 +7,6 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.LogCalls;
 import dev.decant.store.format.LogVector;
@@ -53,7 +52,7 @@ final class FeedRead {
             GroupLogs logs,
             ChangeReader changes,
             FeedStore store,
-            ConcurrencyLimiter turns,
+            FeedTurns turns,
             Set<Long> silent,
             LongFunction<CompletableFuture<Boolean>> isUnused) {}
 
@@ -141,7 +140,7 @@ final class FeedRead {
                                     .toList(),
                             GROUPS_AT_ONCE,
                             this::probe)
-                    .thenCompose(probed -> parts.turns.pass(this::gather));
+                    .thenCompose(probed -> parts.turns.pass(query.reader(), nanosLeft(), this::gather));
         }
         if (nanosLeft() > 0) {
             return awaitEntries();

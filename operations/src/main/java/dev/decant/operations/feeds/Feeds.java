@@ -13,7 +13,6 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
@@ -45,9 +44,7 @@ public final class Feeds {
     private final ChangeReader changes;
     private final LogEnds logEnds;
     private final Departures departures;
-
-    /** Bounds the memory of calls that read, however many wait. */
-    private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 8);
+    private final FeedTurns turns;
 
     /** The groups whose logs did not answer the last call that read them. */
     private final Set<Long> silent = new HashSet<>();
@@ -57,6 +54,7 @@ public final class Feeds {
         this.logEnds = logEnds;
         this.departures = new Departures(ports.metadata(), limits.partitionPageLines());
         this.loop = ports.loop();
+        this.turns = new FeedTurns(loop);
         this.client = client;
         this.store = new FeedStore(ports.metadata(), limits.partitionPageLines());
         this.logs = new GroupLogs(loop, client.quorums(), client.limits());

@@ -131,7 +131,10 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
                 .thenCompose(feed -> {
                     String scope = feed.scopeFor(call.grant().prefix()).orElseThrow(() -> forbidden(call));
                     return feeds.read(
-                            feed, new FeedQuery(scope, segment, segments, limit, wait), after, call::mayGoOnWaiting);
+                            feed,
+                            new FeedQuery(call.grant().actor(), scope, segment, segments, limit, wait),
+                            after,
+                            call::mayGoOnWaiting);
                 })
                 .thenCompose(page -> call.confirmToken()
                         .thenCompose(stillValid -> new SignedAcks(secrets, nameIn(call)).seal(page.ack()))

@@ -91,7 +91,7 @@ public final class FeedConsumer {
         Map<String, History.Start> since = new TreeMap<>(createdAt);
         // A call that waits at a paused server may be answered by a later feed of the name, which began later.
         long sinceOf = id;
-        FeedQuery query = new FeedQuery(prefix, segment, segments, limit, wait);
+        FeedQuery query = new FeedQuery(NAME, prefix, segment, segments, limit, wait);
         long beganAt = world.timeline().now();
         Map<Long, Long> currentAt = new HashMap<>(lastCurrent);
         long[] asked = {0};
