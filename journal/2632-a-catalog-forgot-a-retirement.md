@@ -13,3 +13,5 @@ If no running node of a remaining site remembers the fence, only `retired` can s
 **Cost.** After all of a site's catalog nodes have rebooted, they hear other sites up to 7 s later. The site's own catalog is shut for longer than that anyway.
 
 **Test.** The story `a-catalog-goes-back-to-before-a-retirement`.
+
+**A story that changed.** With that wait, `a-catalog-forgets-a-server-that-has-a-lease` no longer broke without its rule, as too little of a lease of 10 s was left for its move. It now has a longer lease, and breaks P2 again without the rule.
