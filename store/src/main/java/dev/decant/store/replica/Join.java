@@ -261,13 +261,20 @@ final class Join {
 
     /** What two replicas of each site have may be what shows the loss. */
     private CompletableFuture<Void> coverOtherSites() {
-        OtherSites voters = new OtherSites(core, links, follower, OtherSites.Need.TWO_VOTERS);
+        OtherSites voters = new OtherSites(
+                core, links, follower, lacksCatalog() ? OtherSites.Need.FIRST_CATALOG : OtherSites.Need.TWO_VOTERS);
         return cover(voters)
                 .thenCompose(covered ->
                         disksThatLostRows() >= 2 ? isInUse(voters.heard()) : CompletableFuture.completedFuture(false))
                 .thenCompose(mayLack -> mayLack
                         ? cover(new OtherSites(core, links, follower, OtherSites.Need.EVERY_REPLICA))
                         : Async.done());
+    }
+
+    private boolean lacksCatalog() {
+        return core.state().group() == Group.CATALOG
+                && signsOfAdmitted().filter(LossSigns::wasEmpty).count()
+                        >= core.roster().group().seats();
     }
 
     /** The disks of a new group are empty too. */
@@ -293,16 +300,14 @@ final class Join {
     }
 
     private long disksThatLostRows() {
-        ReplicaState state = core.state();
-        Stream<LossSigns> own =
-                state
-                        .terms()
-                        .signs()
-                        .filter(it -> core.context().isAdmitted(core.roster().group()))
-                        .stream();
-        return Stream.concat(own, signs.stream())
-                .filter(it -> it.showLoss(state.vector()))
+        return signsOfAdmitted()
+                .filter(it -> it.showLoss(core.state().vector()))
                 .count();
+    }
+
+    private Stream<LossSigns> signsOfAdmitted() {
+        boolean isAdmitted = core.context().isAdmitted(core.roster().group());
+        return Stream.concat(core.state().terms().signs().filter(own -> isAdmitted).stream(), signs.stream());
     }
 
     private CompletableFuture<Void> cover(OtherSites sites) {

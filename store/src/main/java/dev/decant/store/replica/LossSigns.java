@@ -9,17 +9,25 @@ import dev.decant.store.format.Tag;
  *
  * @param isCertain the disk was empty, or had forgotten a term of its own
  * @param unwritten in each of its logs that has ended since it last voted, the first position that the disk did not have
+ * @param wasEmpty the replica has never voted with this disk
  */
-record LossSigns(@Tag(1) boolean isCertain, @Tag(2) LogVector unwritten) {
-    static final LossSigns NONE = new LossSigns(false, LogVector.EMPTY);
-    static final LossSigns CERTAIN = new LossSigns(true, LogVector.EMPTY);
+record LossSigns(
+        @Tag(1) boolean isCertain,
+        @Tag(2) LogVector unwritten,
+        @Tag(64) boolean wasEmpty) {
+    static final LossSigns CERTAIN = new LossSigns(true, LogVector.EMPTY, false);
+
+    static LossSigns ofEmptyDisk(boolean isNewReplica) {
+        return new LossSigns(!isNewReplica, LogVector.EMPTY, true);
+    }
 
     static LossSigns ofEndedLog(long log, LogVector had) {
-        return new LossSigns(false, LogVector.of(log, had.at(log) + 1));
+        return new LossSigns(false, LogVector.of(log, had.at(log) + 1), false);
     }
 
     LossSigns and(LossSigns other) {
-        return new LossSigns(isCertain || other.isCertain, unwritten.raise(other.unwritten));
+        return new LossSigns(
+                isCertain || other.isCertain, unwritten.raise(other.unwritten), wasEmpty || other.wasEmpty);
     }
 
     /** @param seen what any replicas have had */

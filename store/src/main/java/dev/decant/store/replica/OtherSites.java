@@ -24,6 +24,8 @@ final class OtherSites {
     enum Need {
         /** As after a loss of power, which must not wait for a dead node. */
         TWO_VOTERS("another replica of its site may have lost writes too, so it must first hear from "),
+        /** The same, but no operator's word counts until one site has given it. A new site would not know that it is joining. */
+        FIRST_CATALOG("its site has no copy of the catalog, so it must first hear from "),
         /** Any one of them may have the last copy of a write that this site has acknowledged. */
         EVERY_REPLICA("two disks of its site have lost rows, so it must first hear from every replica in ");
 
@@ -44,6 +46,7 @@ final class OtherSites {
 
     private final Map<String, Answer<?>> lastHeard = new TreeMap<>();
 
+    private boolean hasCoveredVoters;
     private boolean isGoingOn;
 
     OtherSites(Core core, Links links, Follower follower, Need need) {
@@ -83,6 +86,7 @@ final class OtherSites {
         } else if (!covered.isDone()) {
             if (!isGoingOn
                     && core.roster().isToldToGoOn()
+                    && (need != Need.FIRST_CATALOG || hasCoveredVoters)
                     && missing.keySet().stream().allMatch(core.roster()::hears)) {
                 coverThoseThatAnswer();
             }
@@ -123,7 +127,9 @@ final class OtherSites {
             return;
         }
         Async.call(() -> marksOf(site))
-                .thenCompose(marks -> Async.forEach(marks, 1, this::cover))
+                .thenCompose(marks -> Async.forEach(marks, 1, this::cover)
+                        .thenRun(() -> hasCoveredVoters |=
+                                marks.stream().anyMatch(it -> it.voice().voting())))
                 .whenComplete((done, failure) -> {
                     if (failure != null) {
                         core.reportIfBug(failure);
@@ -149,7 +155,7 @@ final class OtherSites {
                 admittedIn(site),
                 holder -> links.call(holder, PeerCalls.PING, Call.NOTHING).thenApply(answer -> {
                     heard.stream()
-                            .filter(it -> need == Need.TWO_VOTERS && areEnough(it.voice(), answer.voice()))
+                            .filter(it -> need != Need.EVERY_REPLICA && areEnough(it.voice(), answer.voice()))
                             .findFirst()
                             .ifPresent(it -> enough.complete(List.of(it, answer)));
                     heard.add(answer);

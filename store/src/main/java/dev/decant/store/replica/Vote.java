@@ -98,7 +98,8 @@ final class Vote {
         if (!terms.own().equals(Term.NONE)) {
             return LossSigns.ofEndedLog(terms.log(), core.state().vector());
         }
-        return core.self().id().rank() == 0 && core.roster().isFirstRunEver() ? LossSigns.NONE : LossSigns.CERTAIN;
+        return LossSigns.ofEmptyDisk(
+                core.self().id().rank() == 0 && core.roster().isFirstRunEver());
     }
 
     private CompletableFuture<Void> takeTerm(long log, LossSigns signs) {
