@@ -187,26 +187,8 @@ public final class GroupSteps implements StepWork {
         return isFilledHere(task, target)
                 .thenCompose(fills -> fills
                         ? copies.fill(task, source.get(), target)
-                        : mayDoWithout(task, source.get())
-                                .thenCompose(
-                                        isLost -> isLost ? gatherWhatIsLeft(task, incarnation, target) : Async.done())
-                                .thenApply(gathered -> CopyTotals.NONE))
+                        : CompletableFuture.completedFuture(CopyTotals.NONE))
                 .thenCompose(tally -> carry(task, incarnation, moves).thenApply(carried -> tally));
-    }
-
-    /** For a rollback from a storage whose sites are all retired. A site that was added since the move has never had the target. */
-    private CompletableFuture<Void> gatherWhatIsLeft(MoveTask task, TableIncarnation incarnation, Storage target) {
-        List<Storage> others = incarnation.everLive(settings.sites()).stream()
-                .filter(it -> !it.equals(target) && !incarnation.hasExpired(it))
-                .toList();
-        return lost.restore(task.table(), incarnation, target, task::isWanted)
-                .thenCompose(restored -> Async.forEach(
-                        others,
-                        1,
-                        other -> copies.forEachRemainingShard(
-                                        other, shard -> barriers.vectorOf(shard.group(), settings.site()))
-                                .thenCompose(hasQuorum -> copies.carryFromOldCopy(
-                                        task.table(), incarnation, other, target, settings.site()))));
     }
 
     private CompletableFuture<Boolean> isFilledHere(MoveTask task, Storage target) {
@@ -341,7 +323,8 @@ public final class GroupSteps implements StepWork {
                                         sources,
                                         source -> mayDoWithout(task, source)
                                                 .thenCompose(skips -> skips
-                                                        ? CompletableFuture.completedFuture(false)
+                                                        ? gatherWhatIsLeft(task, incarnation)
+                                                                .thenApply(done -> false)
                                                         : isLongRound(task, source, pacer)))
                                 .thenAccept(wereLong -> roundsLeft[0] = wereLong.contains(true) ? roundsLeft[0] : 0))
                 .exceptionallyCompose(failure -> {
@@ -360,6 +343,30 @@ public final class GroupSteps implements StepWork {
                         || !task.order().rank().made(task.order().target().orElseThrow())
                 ? copies.replicas().isGone(source)
                 : CompletableFuture.completedFuture(false);
+    }
+
+    /**
+     * In place of a carry, which would have shown that the target is here, and brought it all that the other copies have. It waits
+     * until the target is live, as only then can an operator reopen one that every site has lost.
+     */
+    private CompletableFuture<Void> gatherWhatIsLeft(MoveTask task, TableIncarnation incarnation) {
+        Storage target = task.order().target().orElseThrow();
+        List<Storage> others = incarnation.everLive(settings.sites()).stream()
+                .filter(it -> !task.order().rank().made(target) && !it.equals(target) && !incarnation.hasExpired(it))
+                .toList();
+        return copies.replicas()
+                .isGone(target)
+                .thenCompose(isGone -> isGone || !task.step().isAtLeast(Step.MIRRORING)
+                        ? Async.done()
+                        : lost.restore(task.table(), incarnation, target, task::isWanted)
+                                .thenCompose(restored ->
+                                        Async.forEach(others, 1, other -> gather(task, incarnation, other))));
+    }
+
+    private CompletableFuture<Void> gather(MoveTask task, TableIncarnation incarnation, Storage other) {
+        return copies.forEachRemainingShard(other, shard -> barriers.vectorOf(shard.group(), settings.site()))
+                .thenCompose(hasQuorum -> copies.carryFromOldCopy(
+                        task.table(), incarnation, other, task.order().target().orElseThrow(), settings.site()));
     }
 
     private CompletableFuture<Boolean> isLongRound(MoveTask task, Storage source, Pacer pacer) {
