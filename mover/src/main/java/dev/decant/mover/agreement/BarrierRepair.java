@@ -124,15 +124,18 @@ public final class BarrierRepair {
                 .distinct()
                 .toList();
         return Async.map(storages, storage -> Copies.forEachShard(storage, shard -> pass(shard.group())))
-                .thenCompose(covered -> Async.map(
-                        incarnation.primary().stream().toList(),
-                        new ReopenedShards(copies.replicas(), settings)::level))
+                .thenCompose(covered -> Async.map(incarnation.primary().stream().toList(), this::level))
                 .thenCompose(level -> Async.map(
                         sites,
                         site -> requireServed(incarnation, site)
                                 .thenCompose(served -> hasLostSite
                                         ? copies.carryFromOldCopies(table, incarnation, site)
                                         : Async.done())));
+    }
+
+    private CompletableFuture<Void> level(Storage primary) {
+        ReopenedShards reopened = new ReopenedShards(copies.replicas(), settings);
+        return reopened.level(primary).thenCompose(named -> reopened.levelUnnamed(primary));
     }
 
     /** A barrier says nothing of the rows that a fill brought. */

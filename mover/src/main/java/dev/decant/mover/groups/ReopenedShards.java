@@ -19,16 +19,40 @@ public record ReopenedShards(Replicas replicas, Settings settings) {
         return new AcceptedLosses(replicas, settings)
                 .givenUpIn(storage)
                 .thenCombine(replicas.isGone(storage), (shards, isGone) -> isGone ? List.<Shard>of() : shards)
-                .thenCompose(shards -> Async.forEach(shards, Copies.SHARDS_AT_ONCE, this::level));
+                .thenCompose(shards -> Async.forEach(
+                        shards, Copies.SHARDS_AT_ONCE, shard -> marksOf(shard).thenCompose(all -> level(shard, all))));
     }
 
-    private CompletableFuture<Void> level(Shard shard) {
+    /**
+     * For shards that no word names: a move has passed the difference on, or the word has run out. Sites fill from the same
+     * storages, though up to different positions, so a lineage that lacks a storage for some hashes shows a reopening.
+     */
+    public CompletableFuture<Void> levelUnnamed(Storage storage) {
+        return replicas.isGone(storage)
+                .thenCompose(isGone -> isGone
+                        ? Async.done()
+                        : Copies.forEachShard(
+                                storage,
+                                shard -> marksOf(shard)
+                                        .thenCompose(all -> all.stream()
+                                                                .map(it -> it.body()
+                                                                        .shard()
+                                                                        .lineage()
+                                                                        .hashesByStorage())
+                                                                .distinct()
+                                                                .count()
+                                                        > 1
+                                                ? level(shard, all)
+                                                : Async.done())));
+    }
+
+    private CompletableFuture<List<Answer<Mark>>> marksOf(Shard shard) {
         return Async.map(settings.sites(), site -> replicas.marks().ofFilled(site, shard))
-                .thenCompose(quorums -> {
-                    List<Answer<Mark>> all =
-                            quorums.stream().flatMap(List::stream).toList();
-                    return Async.forEach(all, 1, to -> Async.forEach(all, 1, from -> copyIfLacking(shard, from, to)));
-                });
+                .thenApply(quorums -> quorums.stream().flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<Void> level(Shard shard, List<Answer<Mark>> all) {
+        return Async.forEach(all, 1, to -> Async.forEach(all, 1, from -> copyIfLacking(shard, from, to)));
     }
 
     private CompletableFuture<?> copyIfLacking(Shard shard, Answer<Mark> from, Answer<Mark> to) {

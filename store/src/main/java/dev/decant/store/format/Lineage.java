@@ -77,6 +77,14 @@ public record Lineage(@Tag(1) List<Part> parts) {
                 .allMatch(part -> of(part.storage, part.range()).covers(part.vector));
     }
 
+    /** Of how many hashes it speaks for each storage. */
+    public Map<String, Long> hashesByStorage() {
+        Map<String, Long> hashes = new TreeMap<>();
+        parts.forEach(part ->
+                hashes.merge(part.storage, part.range().to() - part.range().from(), Long::sum));
+        return hashes;
+    }
+
     /** Says nothing of other hashes. */
     public Lineage within(HashRange range) {
         return new Lineage(parts.stream()
