@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.agreement.RepairRequests;
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Placement;
 import dev.decant.mover.pacing.BackgroundLimits;
 import dev.decant.operations.batch.BatchSweep;
 import dev.decant.operations.batch.InvalidPlan;
@@ -1091,6 +1092,33 @@ class BatchTest {
         world.runFor(Duration.ofMinutes(2));
 
         assertThat(table("t0").storages()).extracting(Storage::placement).containsExactly("hot");
+    }
+
+    @Test
+    void aCancelBackToRetiredSitesKeepsTheLastCopy() {
+        start(1);
+        ask(
+                EAST,
+                server -> deployment.addPlacement(
+                        server, new Placement("far@cold", false, false).onlyIn(List.of("west"))));
+        ask(EAST, server -> server.tables().create("abroad", "far@cold", 1, Optional.empty(), "test"));
+        world.runFor(Duration.ofSeconds(5));
+        fill("abroad", 1);
+        apply(EAST, "batch b\nabroad placement=hot hold=true");
+        awaitHeld("abroad");
+        loseWest();
+        retireWest();
+
+        ask(EAST, server -> server.batches().cancel("b"));
+        world.runFor(Duration.ofMinutes(2));
+        String cancel = table("abroad").move().orElseThrow().id();
+        ask(EAST, server -> server.moves().cancel("abroad", cancel, true, "test"));
+        await(() -> isOn("abroad", "hot"));
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(ask(EAST, server -> server.documents().get(TableRef.named("abroad"), Key.of("0")))
+                        .isPresent())
+                .isTrue();
     }
 
     @Test
