@@ -1,7 +1,6 @@
 package dev.decant.mover.agreement;
 
 import dev.decant.mover.agreement.RepairRequests.Open;
-import dev.decant.mover.agreement.RepairRequests.State;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.port.MetadataPartition;
@@ -48,9 +47,8 @@ public record RepairAdoption(Ports ports, Settings settings, MoverMembership mem
         return MetadataReads.line(ports, RepairRequests.OPEN, id)
                 .thenCompose(listed -> listed.isPresent()
                         ? Async.done()
-                        : MetadataReads.line(ports, RepairRequests.STATES, id)
-                                .thenCompose(state -> state.filter(it -> it.stamp() != State.RUNNING.code())
-                                                .isPresent()
+                        : RepairRequests.hasEnded(ports, id)
+                                .thenCompose(hasEnded -> hasEnded
                                         ? ports.metadata()
                                                 .erase(REQUESTS, request.key(), request.key(), request.stamp())
                                         : ports.metadata()

@@ -150,6 +150,12 @@ public final class RepairRequests {
         return agreement.hasBacklog();
     }
 
+    static CompletableFuture<Boolean> hasEnded(Ports ports, String id) {
+        return MetadataReads.line(ports, STATES, id)
+                .thenApply(state ->
+                        state.filter(it -> it.stamp() != State.RUNNING.code()).isPresent());
+    }
+
     static MetadataRow lineOf(Open repair, State state) {
         return new MetadataRow(
                 repair.id(),

@@ -112,12 +112,29 @@ public final class RequestedRepairRunner {
         if (running.size() >= READINGS_AT_ONCE || running.putIfAbsent(reading, repairs) != null) {
             return;
         }
+        List<Open> unended = new ArrayList<>();
+        Async.forEach(repairs, limits.catalogCalls(), open -> closeIfEnded(open, unended))
+                .thenCompose(sorted -> unended.isEmpty() ? Async.done() : read(reading, unended))
+                .whenComplete((ended, failure) -> running.remove(reading));
+    }
+
+    /** A replica that was away may list a repair again long after its end. */
+    private CompletableFuture<Void> closeIfEnded(Open open, List<Open> unended) {
+        return RepairRequests.hasEnded(ports, open.id()).thenCompose(hasEnded -> {
+            if (hasEnded) {
+                return close(open);
+            }
+            unended.add(open);
+            return Async.done();
+        });
+    }
+
+    private CompletableFuture<Void> read(String reading, List<Open> repairs) {
         BooleanSupplier wanted = () -> repairs.stream().anyMatch(open -> isMine(open.id()));
-        Async.call(() -> reader.read(reading, repairs.get(0).tables(), wanted))
+        return reader.read(reading, repairs.get(0).tables(), wanted)
                 .thenCompose(state -> state == State.RUNNING
                         ? Async.done()
-                        : Async.forEach(repairs, limits.catalogCalls(), open -> end(open, state)))
-                .whenComplete((ended, failure) -> running.remove(reading));
+                        : Async.forEach(repairs, limits.catalogCalls(), open -> end(open, state)));
     }
 
     private boolean isMine(String id) {
@@ -127,8 +144,11 @@ public final class RequestedRepairRunner {
     private CompletableFuture<Void> end(Open open, State state) {
         return ports.metadata()
                 .write(RepairRequests.STATES, List.of(RepairRequests.lineOf(open, state)))
-                .thenCompose(written -> erase(RepairRequests.OPEN, open))
-                .thenCompose(closed -> Async.bestEffort(erase(READINGS, open)));
+                .thenCompose(written -> close(open));
+    }
+
+    private CompletableFuture<Void> close(Open open) {
+        return erase(RepairRequests.OPEN, open).thenCompose(closed -> Async.bestEffort(erase(READINGS, open)));
     }
 
     private CompletableFuture<Void> erase(MetadataPartition partition, Open open) {

@@ -28,7 +28,9 @@ public record CollectionBoard(MetadataStore metadata, String target) {
         /** It has seen that all sites have. */
         ERASED("erased"),
         /** It has found old markers in the table, so this move will never be erased. */
-        KEPT("kept");
+        KEPT("kept"),
+        /** It has seen that only copies from before the move are left, so this move will never be erased. */
+        UNDONE("undone");
 
         private final String word;
 
@@ -49,6 +51,11 @@ public record CollectionBoard(MetadataStore metadata, String target) {
         /** Of any site. */
         public boolean has(Stage stage) {
             return stampOf(stage).isPresent();
+        }
+
+        /** Whether the move is erased, or never will be. */
+        public boolean hasEnded() {
+            return has(Stage.ERASED) || has(Stage.KEPT) || has(Stage.UNDONE);
         }
 
         public List<String> shortOf(Stage stage, List<String> sites) {

@@ -214,7 +214,7 @@ public final class Erasures {
                                         .toList());
                     }
                     boolean isUndone = left.stream().allMatch(it -> job.follows(it.id()));
-                    return isUndone ? close(job) : Async.done();
+                    return isUndone ? closeAsUndone(job) : Async.done();
                 });
     }
 
@@ -236,8 +236,8 @@ public final class Erasures {
         CollectionBoard board = boardOf(job);
         SiteErasure work = new SiteErasure(copies, feeds, job, routine::isStarted);
         return board.read().thenCompose(read -> {
-            if (read.has(Stage.ERASED) || read.has(Stage.KEPT)) {
-                return board.settle().thenCompose(settled -> close(job));
+            if (read.hasEnded()) {
+                return close(job);
             }
             List<String> unchecked = read.shortOf(Stage.CHECKED, sites);
             List<String> awaited = unchecked.isEmpty() ? read.shortOf(Stage.WIPED, sites) : unchecked;
@@ -323,7 +323,12 @@ public final class Erasures {
                 .thenApply(hasKept -> hasKept ? Stage.KEPT : Stage.WIPED);
     }
 
+    private CompletableFuture<Void> closeAsUndone(Job job) {
+        return boardOf(job).record(Stage.UNDONE, settings.site(), job.floor).thenCompose(recorded -> close(job));
+    }
+
+    /** Every site gets the board first: should the job's row come back, only that says that it has ended. */
     private CompletableFuture<Void> close(Job job) {
-        return ports.metadata().erase(OPEN, job.target, job.target, 1);
+        return boardOf(job).settle().thenCompose(settled -> ports.metadata().erase(OPEN, job.target, job.target, 1));
     }
 }

@@ -100,7 +100,7 @@ final class StatusReporter {
                                         : move.waitingFor(),
                                 board.has(CollectionBoard.Stage.ERASED)
                                         ? MoveStatus.Erasure.DONE
-                                        : isUndone || board.has(CollectionBoard.Stage.KEPT)
+                                        : isUndone || board.hasEnded()
                                                 ? MoveStatus.Erasure.NEVER
                                                 : MoveStatus.Erasure.PENDING)));
     }
@@ -163,7 +163,7 @@ final class StatusReporter {
     static Optional<Storage> from(TableFacts facts, OrderState move) {
         return facts.incarnationOf(move.rank())
                 .filter(incarnation -> !isPruned(move, incarnation))
-                .flatMap(incarnation -> incarnation.sourceOf(move))
+                .flatMap(incarnation -> incarnation.sourceOf(move).filter(it -> !isRemnant(it, move, incarnation)))
                 .or(move.order()::from)
                 .filter(from -> !move.order().isDeletion() && move.order().kind() != Order.Kind.EXPIRY);
     }
@@ -183,6 +183,12 @@ final class StatusReporter {
         return Stream.concat(from(facts, move).stream(), left)
                 .filter(it -> !settings.sitesOf(it).isEmpty())
                 .findFirst();
+    }
+
+    /** Once both copies have expired, the orders below may be a part of what was pruned, and the move's own word counts. */
+    private static boolean isRemnant(Storage source, OrderState move, TableIncarnation incarnation) {
+        return incarnation.hasExpired(source)
+                && move.order().from().filter(incarnation::hasExpired).isPresent();
     }
 
     /** Rollbacks are pruned from between other orders, so the nearest one below need not be the one before it. */

@@ -126,18 +126,29 @@ public final class TableCommandQueue {
         return catalogAccess.factWriter().record(facts.table(), more).thenApply(recorded -> facts.with(more));
     }
 
-    /** An order among the facts, or else among those that were filed and pruned. Of several, one that was promoted. */
+    /**
+     * An order among the facts, or among those that were filed and pruned. Of several, one that was promoted. Earlier releases
+     * forgot what they had pruned, so the facts may hold an early part of an order that is filed whole.
+     */
     CompletableFuture<Optional<OrderState>> find(TableFacts facts, String filedUnder, Predicate<Order> wanted) {
         Optional<OrderState> current = facts.orders()
                 .filter(it -> wanted.test(it.order()))
                 .reduce((higher, lower) ->
                         lower.reached(Step.PROMOTED) && !higher.reached(Step.PROMOTED) ? lower : higher);
-        return current.isPresent()
+        return current.filter(it -> !isPast(facts, it)).isPresent()
                 ? CompletableFuture.completedFuture(current)
                 : catalogAccess
                         .history()
                         .find(facts.table(), filedUnder)
-                        .thenApply(filed -> filed.filter(it -> isPast(facts, it)));
+                        .thenApply(filed -> filed.filter(it -> isPast(facts, it))
+                                .filter(it -> current.isEmpty() || replaces(it, current.get()))
+                                .or(() -> current));
+    }
+
+    private static boolean replaces(OrderState filed, OrderState known) {
+        return filed.rank().equals(known.rank())
+                ? filed.reached(known.step())
+                : filed.reached(Step.PROMOTED) && !known.reached(Step.PROMOTED);
     }
 
     /** What any site knows of an order. The facts come first, since they are filed before they are pruned. */

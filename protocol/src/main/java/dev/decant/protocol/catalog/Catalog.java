@@ -71,7 +71,7 @@ public final class Catalog {
         return calls.pass(() -> ports.metadata().write(partitionOf(table), rows));
     }
 
-    /** Erases the orders of an incarnation below this rank. Should any come back, it outranks them. */
+    /** Erases the orders of an incarnation below this rank, for good. */
     public CompletableFuture<Void> prune(String table, OrderRank below) {
         return erase(table, OrderRank.incarnationKey(below.incarnation()), below.key());
     }

@@ -17,7 +17,9 @@ public interface MetadataStore {
 
     /**
      * Hides the rows from {@code first} to {@code last}, both included, whose stamp is at most {@code stamp}, also
-     * those written later. The store forgets an erasure after some minutes, so an erased row may come back.
+     * those written later. The erasure of a range in a partition that all sites share stays for good. The store forgets
+     * any other after some minutes, and a replica that was away may then bring the rows back: whoever acts on such a
+     * row must first ask a lasting one whether it is over.
      */
     CompletableFuture<Void> erase(MetadataPartition partition, String first, String last, long stamp);
 

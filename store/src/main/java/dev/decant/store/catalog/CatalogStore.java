@@ -90,11 +90,10 @@ final class CatalogStore implements MetadataStore {
 
     @Override
     public CompletableFuture<Void> erase(MetadataPartition partition, String first, String last, long stamp) {
-        return store(
-                site,
-                partition,
-                List.of(Lines.erasure(
-                        Lines.start(partition.name()), first, last, stamp, endAfter(limits.erasuresLast()))));
+        // A replica may be away for any time. These few cost little, as a wider one replaces those within it.
+        boolean staysForGood = partition.scope() == MetadataPartition.Scope.EVERYWHERE && !first.equals(last);
+        long end = staysForGood ? Lines.FOR_EVER : endAfter(limits.erasuresLast());
+        return store(site, partition, List.of(Lines.erasure(Lines.start(partition.name()), first, last, stamp, end)));
     }
 
     private CompletableFuture<Void> store(String where, MetadataPartition partition, List<Row> lines) {

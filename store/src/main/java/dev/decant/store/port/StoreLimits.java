@@ -81,7 +81,7 @@ public interface StoreLimits {
         return Duration.ofMillis(200);
     }
 
-    /** How long the catalog remembers an erasure. */
+    /** How long the catalog remembers the erasure of one key, or of a range in a site's own partition. */
     default Duration erasuresLast() {
         return Duration.ofMinutes(30);
     }
