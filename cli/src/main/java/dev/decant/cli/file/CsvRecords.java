@@ -122,7 +122,7 @@ final class CsvRecords implements Records {
             if (strayQuotes.mayJoinRows(text, cells.get())) {
                 throw row.bad(
                         "has a quote that joins what may be several rows. If it is part of a value, quote that value."
-                                + " If they are one row, show it by quoting the header's names");
+                                + " If they are one row, save the file with commas and a quoted header");
             }
             return cells.get();
         }

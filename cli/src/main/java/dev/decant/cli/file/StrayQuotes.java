@@ -19,20 +19,23 @@ final class StrayQuotes {
 
     /** To be asked about each row in turn, with the values that it has if its quotes are meant. */
     boolean mayJoinRows(String row, List<String> cells) {
-        if (writerQuotes || row.indexOf('"') < 0) {
+        if (row.indexOf('"') < 0) {
             return false;
         }
         List<String> separated =
                 cells.stream().filter(cell -> cell.indexOf(separator) >= 0).toList();
         if (separated.stream().noneMatch(StrayQuotes::hasLineBreak)) {
-            writerQuotes = !separated.isEmpty() && cells.size() == columns;
+            writerQuotes |= !separated.isEmpty() && cells.size() == columns;
             return false;
         }
-        // Prose of several lines has commas and semicolons, so there it takes a whole row between the two quotes.
         List<String> lines = row.lines().filter(line -> !line.isBlank()).toList();
-        return separator == '\t'
-                || separator == '|'
-                || (lines.size() > 2 && !row.contains("\"\"") && lines.stream().allMatch(this::isWholeRow));
+        boolean areWholeRows = lines.stream().allMatch(this::isWholeRow);
+        if (separator == '\t' || separator == '|') {
+            // Even if some values are quoted: the rows of two programs may have been put in one file.
+            return areWholeRows || !writerQuotes;
+        }
+        // Prose of several lines has commas and semicolons, so there it takes a whole row between the two quotes.
+        return areWholeRows && !writerQuotes && lines.size() > 2 && !row.contains("\"\"");
     }
 
     private boolean isWholeRow(String line) {

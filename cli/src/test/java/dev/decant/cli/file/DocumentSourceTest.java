@@ -214,10 +214,16 @@ class DocumentSourceTest {
             assertThatThrownBy(() -> read("in.csv", bytes("id|t|u\n".replace("|", separator) + rows), "id"))
                     .hasMessageStartingWith("line 2 has a quote");
 
-            assertThat(read("in.csv", bytes("'id'|t|u\n".replace("|", separator) + rows), "id"))
-                    .hasSize(1);
-            assertThat(read("in.csv", bytes("id|t|u\n0|'a|b'|c\n".replace("|", separator) + rows), "id"))
-                    .hasSize(2);
+            for (String quoting : List.of("'id'|t|u\n", "id|t|u\n0|'a|b'|c\n")) {
+                byte[] file = bytes(quoting.replace("|", separator) + rows);
+                if (",;".contains(separator)) {
+                    assertThat(read("in.csv", file, "id"))
+                            .extracting(Document::key)
+                            .endsWith("1");
+                } else {
+                    assertThatThrownBy(() -> read("in.csv", file, "id")).hasMessageContaining("has a quote");
+                }
+            }
         }
     }
 
