@@ -1222,6 +1222,8 @@ class BatchTest {
         world.nodes().loseSiteCatalog(EAST);
         world.runFor(Duration.ofSeconds(1));
         deployment.movers().forEach(SimulatedProcess::restart);
+        // A catalog that has rebooted gives the other nodes part of a lease to remind it of retirements.
+        world.runFor(world.nodes().shape().lease());
         await(() -> status(EAST).hasEnded());
 
         assertThat(tablesOn("cold")).isZero();
@@ -1343,6 +1345,8 @@ class BatchTest {
         world.nodes().loseSiteCatalog(EAST);
         world.runFor(Duration.ofSeconds(1));
         deployment.movers().forEach(SimulatedProcess::restart);
+        // A catalog that has rebooted gives the other nodes part of a lease to remind it of retirements.
+        world.runFor(world.nodes().shape().lease());
         await(() -> status(EAST).hasEnded());
         world.runFor(Duration.ofMinutes(5));
 
