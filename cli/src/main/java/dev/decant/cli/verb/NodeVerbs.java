@@ -92,7 +92,7 @@ public final class NodeVerbs {
             name = "go-on",
             description = {
                 "Have the nodes that are catching up do without other sites' silent ones. Read the runbook first.",
-                "It is your word that no disk of this site was restored, rolled back or emptied.",
+                "If disks of this site were restored, rolled back or emptied, it may then answer without some writes.",
                 "A server's or mover's configuration tells its whole site, and a node's only that node."
             })
     int goOn(@Mixin StorageOptions storage) {
