@@ -12,6 +12,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.TableViews;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.row.Amendments;
@@ -131,11 +132,14 @@ public final class DocumentExpiry {
     }
 
     private CompletableFuture<?> sweep(long group, Amendments.Deadline passed) {
+        Set<TableRef> failed = new HashSet<>();
         return store.directory()
                 .usedBy(group, settings.site())
                 .thenCompose(holders -> dueShards(holders, 0, passed))
                 .thenCompose(due -> Async.forEach(
-                        due.body().shards(), SHARDS_AT_ONCE, shard -> reported(expire(due.from(), shard, passed))));
+                        due.body().shards(),
+                        SHARDS_AT_ONCE,
+                        shard -> reported(expire(due.from(), shard, passed, failed))));
     }
 
     private void close(long epoch) {
@@ -165,7 +169,8 @@ public final class DocumentExpiry {
     }
 
     /** A copy that is only retained keeps its documents. If it comes back, it is given their markers. */
-    private CompletableFuture<?> expire(Holder holder, DeadlineCalls.DueShard due, Amendments.Deadline passed) {
+    private CompletableFuture<?> expire(
+            Holder holder, DeadlineCalls.DueShard due, Amendments.Deadline passed, Set<TableRef> failed) {
         return views.hold(TableRef.named(due.table())).thenCompose(held -> {
             TableRef table = TableRef.of(due.table(), held.view().incarnation());
             boolean isLive = held.view().live().stream()
@@ -179,12 +184,13 @@ public final class DocumentExpiry {
                                     new DeadlineCalls.AskKeys(due.shard(), next.remove(0), passed.count()))
                             .thenCompose(page -> {
                                 page.body().next().ifPresent(next::add);
-                                return expire(table, page.body(), passed);
+                                return expire(table, page.body(), passed, failed);
                             }));
         });
     }
 
-    private CompletableFuture<Void> expire(TableRef table, DeadlineCalls.DueKeys due, Amendments.Deadline passed) {
+    private CompletableFuture<Void> expire(
+            TableRef table, DeadlineCalls.DueKeys due, Amendments.Deadline passed, Set<TableRef> failed) {
         return Async.forEach(
                 IntStream.range(0, due.keys().size()).boxed().toList(),
                 ROUNDS_AT_ONCE,
@@ -193,15 +199,24 @@ public final class DocumentExpiry {
                                         ? Long.MAX_VALUE
                                         : due.bytes().get(i))
                         .getValue()
-                        .pass(() -> expire(table, due.keys().get(i), passed)));
+                        .pass(() -> expire(table, due.keys().get(i), passed, failed)));
     }
 
-    /** One damaged row must not keep all later ones from expiring. */
-    private CompletableFuture<Void> expire(TableRef table, Key key, Amendments.Deadline passed) {
-        return rounds.expire(table, key, passed)
-                .thenAccept(expired -> {})
-                .exceptionallyCompose(
-                        failure -> Async.cause(failure) instanceof CorruptRow ? Async.done() : failedFuture(failure));
+    /**
+     * One damaged row must not keep all later ones from expiring. After any other failure the table waits for the next sweep, or each of
+     * its rounds would hold a turn of all tables' until it timed out.
+     */
+    private CompletableFuture<Void> expire(TableRef table, Key key, Amendments.Deadline passed, Set<TableRef> failed) {
+        if (failed.contains(table)) {
+            return failedFuture(new Unavailable("an earlier expiry in table " + table.name() + " has failed"));
+        }
+        return rounds.expire(table, key, passed).thenAccept(expired -> {}).exceptionallyCompose(failure -> {
+            if (Async.cause(failure) instanceof CorruptRow) {
+                return Async.done();
+            }
+            failed.add(table);
+            return failedFuture(failure);
+        });
     }
 
     /** The next sweep tries again. A refusal means that the table has gone. */
