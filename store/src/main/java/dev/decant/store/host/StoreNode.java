@@ -44,6 +44,7 @@ public final class StoreNode implements Network.Service {
     private final Map<ReplicaId, HostedReplica> hosted = new TreeMap<>();
     private final ReplacedFolders replaced;
     private final PlannedStop plannedStop;
+    private final UnusedGroups unused;
     private final Knocks knocks;
     private final RowRoom room;
     private final PeriodicTask learning;
@@ -71,6 +72,7 @@ public final class StoreNode implements Network.Service {
         this.transfers = new Transfers(ports, limits, store.quorums(), store.metadata());
         this.replaced = new ReplacedFolders(ports, store, transfers, hosted::remove);
         this.plannedStop = new PlannedStop(store, transfers, () -> List.copyOf(hosted.values()));
+        this.unused = new UnusedGroups(store.directory());
         this.noted = ports.disks().note().map(bytes -> Tagged.decode(NodeNote.class, bytes));
         this.startedAt = ports.loop().nanos();
         this.lastHurried = startedAt;
@@ -175,8 +177,9 @@ public final class StoreNode implements Network.Service {
                                 .filter(run -> !run.hasRoom())
                                 .isPresent()))
                 .toList();
-        String waitingFor = reports.stream()
-                .map(NodeCalls.ReplicaReport::waitingFor)
+        String waitingFor = hosted.values().stream()
+                .filter(it -> !it.replica().isReplaced() && !unused.canDoWithout(it))
+                .map(it -> it.replica().waitingFor())
                 .filter(it -> !it.isEmpty())
                 .findFirst()
                 .orElse(goesByItsNote() ? "" : unlearnt);
@@ -272,6 +275,7 @@ public final class StoreNode implements Network.Service {
                         .thenCombine(directory.groupIdsOf(self.name()), (read, ids) -> withHosted(ids)))
                 .thenCompose(ids -> Async.map(ids, id -> directory.readGroup(id).thenAccept(this::host)))
                 .thenCompose(all -> Async.bestEffort(keepNote(true)))
+                .thenCompose(kept -> unused.look(hosted.values()))
                 .whenComplete((learnt, failure) -> unlearnt = failure == null || unlearnt.isEmpty()
                         ? ""
                         : "the catalog: " + Async.cause(failure).getMessage());
