@@ -11,6 +11,7 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.CollectionNotes;
 import dev.decant.store.transfer.ErasureCalls;
+import dev.decant.store.transfer.HeardCopies;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -80,20 +81,26 @@ final class AbsentReplicas {
                 .thenCompose(held -> Async.forEach(
                         held,
                         Copies.SHARDS_AT_ONCE,
-                        shard -> shard.storage().equals(source.id())
-                                ? replicas.marks()
-                                        .of(holder, shard)
-                                        .thenCompose(mark -> replicas.marks()
+                        shard -> replicas.marks()
+                                .of(holder, shard)
+                                .thenCompose(mark -> shard.storage().equals(source.id())
+                                        ? replicas.marks()
                                                 .covering(
                                                         shard,
                                                         mark.body().vector(),
-                                                        store.limits().callTimeout()))
-                                : copies.carryLate(
-                                        holder,
-                                        shard,
-                                        task.table(),
-                                        source,
-                                        Copies.sieveOf(task.table(), incarnation))));
+                                                        store.limits().callTimeout())
+                                                .thenAccept(covered -> {})
+                                        : copies.carryLate(
+                                                        holder,
+                                                        shard,
+                                                        task.table(),
+                                                        source,
+                                                        Copies.sieveOf(task.table(), incarnation))
+                                                .thenCompose(carried -> new HeardCopies(store.metadata())
+                                                        .record(
+                                                                holder,
+                                                                mark.body(),
+                                                                store.loop().wallMicros())))));
     }
 
     private CompletableFuture<CollectionNotes.Note> listOnce(

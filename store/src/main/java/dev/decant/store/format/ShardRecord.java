@@ -9,7 +9,7 @@ import java.util.Optional;
  * @param trimmed the last positions of this shard's entries that the log has dropped
  * @param erasedUpTo 0, or for a purged shard, the timestamp up to which the log takes none of its entries
  * @param wipedUpTo the same, once the files have been rewritten. For ballots, any number that grows with each erasure
- * @param sealedAt for a shard that was filled and is sealed, the replica's vector just before
+ * @param sealedAt for a shard that was filled and is sealed or purged, the replica's vector just before
  */
 public record ShardRecord(
         @Tag(1) Shard shard,
@@ -43,7 +43,14 @@ public record ShardRecord(
 
     /** Up to where a replica with this vector has all of the shard's rows. A sealed shard takes none, though the vector goes on. */
     public LogVector rowsUpTo(LogVector vector) {
-        return state == ShardState.FILLED ? vector : sealedAt.orElse(LogVector.EMPTY);
+        return state == ShardState.FILLED
+                ? vector
+                : sealedAt.filter(it -> state == ShardState.SEALED).orElse(LogVector.EMPTY);
+    }
+
+    /** Up to where the replica has handed the shard's rows over by its purge. */
+    public LogVector purgedUpTo() {
+        return sealedAt.filter(it -> state == ShardState.PURGED).orElse(LogVector.EMPTY);
     }
 
     /** All that the shard has on a replica with this vector. It means nothing once the shard is sealed. */

@@ -176,7 +176,7 @@ final class Commit {
         know(old.shard());
         Optional<LogVector> sealedAt = next == ShardState.SEALED && old.state() == ShardState.FILLED
                 ? Optional.of(state.vector())
-                : Optional.empty();
+                : old.sealedAt().filter(it -> next == ShardState.PURGED);
         ShardRecord changed = new ShardRecord(
                 old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo(), old.wipedUpTo(), sealedAt);
         if (!changed.equals(old)) {

@@ -8,6 +8,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.Glance;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Saves the documents that a late carry leaves out, if they may be a write's last copy. One that this replica logged within the keeper's
- * lineage was in the table, and so has been deleted since. Any other can be neither served nor destroyed.
+ * lineage, {@link HeardCopies} or a neighbour's purge was in the table, and so has been deleted since.
+ * Any other can be neither served nor destroyed.
  */
 final class DoubtedRows {
     private final Workbench bench;
@@ -62,6 +64,8 @@ final class DoubtedRows {
                 .thenApply(quorum -> quorum.stream()
                         .map(it -> it.body().whole().of(from.storage(), shared))
                         .reduce(LogVector.EMPTY, LogVector::raise))
+                .thenCombine(new HeardCopies(bench.catalog()).of(from), LogVector::raise)
+                .thenCombine(purgedByOthers(from), LogVector::raise)
                 .thenCompose(heard -> bench.work(
                         Optional.of(carry.priority()),
                         () -> NewKeys.of(
@@ -70,6 +74,23 @@ final class DoubtedRows {
                                 heard,
                                 KeySpan.of(shared),
                                 bench.limits().carriedKeys())));
+    }
+
+    /** A neighbour that does not answer vouches for nothing. It is not waited for, as it may be gone for good. */
+    private CompletableFuture<LogVector> purgedByOthers(Shard shard) {
+        return bench.quorums()
+                .groups()
+                .group(shard.group())
+                .thenCompose(group -> Async.map(
+                        group.candidatesIn(bench.site()),
+                        holder -> bench.marks()
+                                .of(holder, shard)
+                                .thenApply(it -> it.body().shard().purgedUpTo())
+                                .exceptionally(failure -> {
+                                    PeriodicTask.reportIfBug(bench.ports().events(), "", failure);
+                                    return LogVector.EMPTY;
+                                })))
+                .thenApply(all -> all.stream().reduce(LogVector.EMPTY, LogVector::raise));
     }
 
     private CompletableFuture<Void> save(List<Row> rows) {
