@@ -81,8 +81,9 @@ async function addNode({site, ring}, rack) {
   const node = of('storage', site).find(p => !before.includes(p.name));
   await eventually('a new node takes replicas', 400, async () => (await shown(node))?.replicas > 0, () => shown(node));
 }
-/** In its rack, as no drain may leave a ring on fewer. */
-async function makeRoomFor(node) {
+const makeRoomFor = node => running('storage').filter(p => p.site === node.site && p.ring === node.ring).length > 3 || addNode(node);
+/** No drain may leave a ring on fewer racks. */
+async function makeRoomInRackOf(node) {
   const ring = running('storage').filter(p => p.site === node.site && p.ring === node.ring), rack = (await shown(node))?.rack;
   const mates = (await Promise.all(ring.map(p => shown(p)))).filter(it => it?.rack === rack);
   return ring.length > 3 && mates.length > 1 || addNode(node, rack);
@@ -225,7 +226,7 @@ const ODD_FAULTS = {
 const CHANGES = {
   /** Other faults may hit the node while it drains. */
   async drain(node = pick(running('storage'))) {
-    await makeRoomFor(node);
+    await makeRoomInRackOf(node);
     say('drain', node.name);
     const answer = await insist(() => ask(pick(sites()), 'POST', `/v1/nodes/${node.name}/drain`));
     if (!check('a drain is taken beside a spare', answer.status === 202 || taken.size, answer) || answer.status !== 202) return;
