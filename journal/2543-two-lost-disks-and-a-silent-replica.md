@@ -13,6 +13,6 @@ A group without a shard or an entry anywhere is new, and so is a replica whose n
 
 **What is left.** Disks that were put back to a moment after which no replica that answers has seen anything leave no sign. Nor does a neighbour that still runs 0.5.0.
 
-**Cost.** Such a group is down in its site while any of its replicas elsewhere is, until that is replaced. So is a group of a site that is being added, if two of its nodes have started only since: they cannot tell new disks from lost ones. A seed showed that. Each join syncs once more.
+**Cost.** Such a group is down in its site while any of its replicas elsewhere is, until that is replaced. It also stalled new sites: see [2550](2550-a-new-site-waited-for-a-dead-node.md). Each join syncs once more.
 
-**Tests.** `JoiningTest.twoDisksThatLostRowsWaitForEveryReplicaElsewhere`, `aPlainLossOfPowerWaitsForNoDeadNode…`, and the story `a-site-that-lost-its-disks-waits-for-every-replica`. The simulated operator gives the word only for a group that did lose two disks, or is such a new one, beside a node elsewhere that is dead for good.
+**Tests.** `JoiningTest.twoDisksThatLostRowsWaitForEveryReplicaElsewhere`, `aPlainLossOfPowerWaitsForNoDeadNode…`, and the story `a-site-that-lost-its-disks-waits-for-every-replica`. The simulated operator gives the word only for a group that did lose two disks, beside a node elsewhere that is dead for good.

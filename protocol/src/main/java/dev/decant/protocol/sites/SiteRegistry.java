@@ -57,12 +57,20 @@ public final class SiteRegistry {
 
     /** The sites that this one has agreed to retire, for a process that keeps no registry. */
     public static CompletableFuture<List<String>> leaving(MetadataStore metadata, String site) {
-        return MetadataReads.all(metadata::read, FACTS, PAGE_LINES)
+        return read(metadata::read, site).thenApply(SiteFacts::leaving);
+    }
+
+    /** Whether the site has surely never served. Any site's catalog can tell, as all count a new site before it serves. */
+    public static CompletableFuture<Boolean> isUncounted(MetadataReads.Source catalog, String site) {
+        return read(catalog, site)
+                .thenApply(facts -> facts.hasReached(site, SiteFact.Stage.ADDED)
+                        && !facts.hasReached(site, SiteFact.Stage.COUNTED));
+    }
+
+    private static CompletableFuture<SiteFacts> read(MetadataReads.Source catalog, String site) {
+        return MetadataReads.all(catalog, FACTS, PAGE_LINES)
                 .thenApply(rows -> new SiteFacts(
-                                site,
-                                List.of(site),
-                                rows.stream().map(SiteFact::of).toList())
-                        .leaving());
+                        site, List.of(site), rows.stream().map(SiteFact::of).toList()));
     }
 
     public PeriodicTask routine(Supplier<Duration> period) {

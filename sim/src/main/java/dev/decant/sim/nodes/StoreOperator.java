@@ -78,8 +78,7 @@ public final class StoreOperator {
                 provideSpares(trio);
                 waiting.add(trio.site());
             }
-            // The empty disks of a site that is being added look like lost ones to a node that has restarted.
-            if ((trio.isBroken() || isOfANewSite(trio)) && hasDeadNodeElsewhere(trio)) {
+            if (trio.isBroken() && hasDeadNodeElsewhere(trio)) {
                 trio.members()
                         .forEach(it -> it.node().machine().accept(it.node().node()::goOn));
             }
@@ -95,10 +94,6 @@ public final class StoreOperator {
         store.nodes().stream()
                 .filter(node -> store.isFenced(node.site()))
                 .forEach(node -> node.machine().accept(node.node()::goOn));
-    }
-
-    private boolean isOfANewSite(Trio trio) {
-        return !trio.hasVoted() && !store.founders().contains(store.sites().get(trio.site()));
     }
 
     private boolean hasDeadNodeElsewhere(Trio trio) {

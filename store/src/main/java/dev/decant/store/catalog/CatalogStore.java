@@ -110,6 +110,14 @@ final class CatalogStore implements MetadataStore {
         return read(partition, from, limit, (charter, read) -> List.of(quorumOf(site, read)));
     }
 
+    /** It passes no row between sites, so it counts as this site's side: the fences could not be read without a quorum here. */
+    CompletableFuture<List<MetadataRow>> readIn(String where, MetadataPartition partition, String from, int limit) {
+        return read(partition, from, limit, (charter, read) -> {
+            Side far = quorumOf(where, read);
+            return List.of(new Side(site, far.answers, far.give));
+        });
+    }
+
     @Override
     public CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
         return charters.get().thenCompose(charter -> {

@@ -4,6 +4,7 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.call.Call;
@@ -181,6 +182,13 @@ public record SiteAdder(StoreClient store) {
                         ? peers.call(
                                 node, NodeCalls.FOUND, charter, store.limits().callTimeout())
                         : CompletableFuture.completedFuture(Call.NOTHING));
+    }
+
+    /** Whether this site has never served, by another site's catalog: its own may not have joined yet. */
+    public CompletableFuture<Boolean> isUncountedIn(String other) {
+        return SiteRegistry.isUncounted(
+                (partition, from, limit) -> store.catalog().readIn(other, partition, from, limit),
+                store.access().site());
     }
 
     /** In a site that was added, names its holders in each group that lacks them. */

@@ -1,6 +1,7 @@
 package dev.decant.store.host;
 
 import dev.decant.protocol.documents.LostWrites;
+import dev.decant.store.catalog.SiteAdder;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
@@ -142,6 +143,11 @@ final class HostedReplica implements Roster {
     @Override
     public boolean isFirstRunEver() {
         return (hasSeenFounding.getAsBoolean() || store.charters().wasOutside()) && !replica.hasRunBefore();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isSiteNewTo(String other) {
+        return new SiteAdder(store).isUncountedIn(other);
     }
 
     @Override

@@ -266,9 +266,29 @@ final class Join {
         return cover(voters)
                 .thenCompose(covered ->
                         disksThatLostRows() >= 2 ? isInUse(voters.heard()) : CompletableFuture.completedFuture(false))
-                .thenCompose(mayLack -> mayLack
-                        ? cover(new OtherSites(core, links, follower, OtherSites.Need.EVERY_REPLICA))
-                        : Async.done());
+                .thenCompose(mayLack -> mayLack ? coverEveryReplica() : Async.done());
+    }
+
+    private CompletableFuture<Void> coverEveryReplica() {
+        CompletableFuture<Void> covered = cover(new OtherSites(core, links, follower, OtherSites.Need.EVERY_REPLICA));
+        endIfSiteIsNew(covered, 0);
+        return covered;
+    }
+
+    /** A node that has restarted cannot tell a new site's disks from lost ones. It asks the others in turn, until one answers. */
+    private void endIfSiteIsNew(CompletableFuture<Void> covered, int failures) {
+        List<String> others = core.roster().otherSites();
+        if (covered.isDone() || others.isEmpty()) {
+            return;
+        }
+        core.roster().isSiteNewTo(others.get(failures % others.size())).whenComplete((isNew, failure) -> {
+            if (failure != null) {
+                core.reportIfBug(failure);
+                core.after(core.restAfter(failures), () -> endIfSiteIsNew(covered, failures + 1));
+            } else if (isNew) {
+                covered.complete(null);
+            }
+        });
     }
 
     private boolean lacksCatalog() {

@@ -46,6 +46,11 @@ public interface Roster {
         return false;
     }
 
+    /** Whether that site's catalog shows that this site is being added, and has surely acknowledged nothing yet. */
+    default CompletableFuture<Boolean> isSiteNewTo(String other) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Whether an operator has removed its node. It then votes no more, but still answers its neighbours. */
     default boolean isRemoved() {
         return false;

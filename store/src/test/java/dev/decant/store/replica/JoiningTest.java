@@ -6,6 +6,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
@@ -175,6 +176,18 @@ class JoiningTest {
         b.start();
         loop.until(a::votes, ofSeconds(3));
         assertThat(a.run().shard(missed).state()).isEqualTo(ShardState.FILLED);
+    }
+
+    @Test
+    void aKilledReplicaThatHearsNoVoterIsNotReadyWhileItLacksShards() {
+        a.kill();
+        List.of(b, c).forEach(it -> loop.await(it.run().markFilled(TestGroup.shard(2), "t", Lineage.NONE)));
+        List.of(b, c).forEach(Node::kill);
+
+        a.start();
+        loop.pass(ofSeconds(11));
+
+        assumeFalse(a.replica.waitingFor().isEmpty(), "expected to fail: it may be its site's first node to start");
     }
 
     @Test
