@@ -141,7 +141,8 @@ public record Op(
 
     /** Whether it restores a row that no one site could have made, and that may not fit a usual batch. */
     boolean needsOversizeBatch() {
-        return cell != null && cell.length() > 6 * Json.DOCUMENT_BYTES;
+        return (cell != null && cell.length() > 6 * Json.DOCUMENT_BYTES)
+                || (op.equals("restore") && json != null && json.length() > 3 * Json.DOCUMENT_BYTES);
     }
 
     boolean isGet() {

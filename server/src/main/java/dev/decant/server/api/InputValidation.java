@@ -86,12 +86,8 @@ final class InputValidation {
 
     /** A document's text, given as one JSON string so that every byte of it survives. */
     static RawJson documentIn(@Nullable RawJson string) {
-        return documentIn(string, DOCUMENT_BYTES);
-    }
-
-    static RawJson documentIn(@Nullable RawJson string, int mostBytes) {
         // Each byte of a document takes at most one escape of six.
-        if (string != null && string.length() > 6L * mostBytes + 2) {
+        if (string != null && string.length() > 6L * MERGED_BYTES + 2) {
             throw tooLarge();
         }
         byte[] text = Optional.ofNullable(string)
@@ -99,10 +95,10 @@ final class InputValidation {
                 .filter(InputValidation::isWellFormed)
                 .orElseThrow(() -> Problem.invalid("invalid-document", "give the document's text as a string"))
                 .getBytes(UTF_8);
-        if (text.length > mostBytes) {
+        if (text.length > MERGED_BYTES) {
             throw tooLarge();
         }
-        document(text, mostBytes);
+        document(text, MERGED_BYTES);
         return new RawJson(text, 0, text.length);
     }
 

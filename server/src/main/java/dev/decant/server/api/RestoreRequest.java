@@ -20,10 +20,7 @@ import org.jspecify.annotations.Nullable;
 record RestoreRequest(DocumentVersion version, byte[] document, SavedCell cell) {
     /** Any thread may call it. */
     static RestoreRequest of(Key key, String version, @Nullable RawJson document, @Nullable RawJson cell) {
-        byte[] text = (cell == null
-                        ? InputValidation.documentIn(document)
-                        : InputValidation.documentIn(document, InputValidation.MERGED_BYTES))
-                .bytes();
+        byte[] text = InputValidation.documentIn(document).bytes();
         RestoreRequest request = new RestoreRequest(
                 InputValidation.version(version),
                 text,

@@ -12,6 +12,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.server.api.ScanRoutes.Position;
 import dev.decant.server.http.Problem;
+import dev.decant.server.json.RawJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -25,6 +26,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InputValidationTest {
     private static final TableRef TABLE = TableRef.of("t", 1);
     private static final Cursors CURSORS = new Cursors("docs of reviews");
+
+    @Test
+    void aPlainRowThatAnImportHasTakenPastTheLimitCanBeRestored() {
+        String document = "{" + " ".repeat(InputValidation.DOCUMENT_BYTES) + "}";
+        byte[] saved = ('"' + document + '"').getBytes(UTF_8);
+
+        RestoreRequest request =
+                RestoreRequest.of(Key.of("k"), "0005" + "1".repeat(28), new RawJson(saved, 0, saved.length), null);
+
+        assertThat(request.document()).hasSize(document.length());
+    }
 
     /** Each character stands for one byte. */
     @ParameterizedTest
