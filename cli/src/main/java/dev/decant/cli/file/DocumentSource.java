@@ -42,7 +42,8 @@ public final class DocumentSource implements AutoCloseable {
         InputStream bytes = InputFile.open(file);
         try {
             var in = new RecordBuffer(bytes);
-            RecordLayout layout = key == null ? new RecordLayout.Entry(false) : RecordLayout.Bare.keyedBy(key);
+            RecordLayout layout =
+                    key == null ? new RecordLayout.Entry(false, rejects == null) : RecordLayout.Bare.keyedBy(key);
             boolean isCsv = (format == null ? formatOf(FileName.of(file), in) : format) == Format.CSV;
             requireText(in);
             return new DocumentSource(bytes, isCsv ? csv(in, layout) : new JsonRecords(in), layout, rejects);
@@ -53,7 +54,8 @@ public final class DocumentSource implements AutoCloseable {
     }
 
     public static DocumentSource ofBackup(InputStream part) {
-        return new DocumentSource(part, new JsonRecords(new RecordBuffer(part)), new RecordLayout.Entry(true), null);
+        return new DocumentSource(
+                part, new JsonRecords(new RecordBuffer(part)), new RecordLayout.Entry(true, true), null);
     }
 
     private static Format formatOf(FileName name, RecordBuffer in) {

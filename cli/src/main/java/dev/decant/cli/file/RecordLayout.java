@@ -61,8 +61,10 @@ sealed interface RecordLayout {
      * {@code {"key", "version", "doc"}}, as an export writes it.
      *
      * @param isExact whether the document is one string, as in a backup
+     * @param takesOversize whether an exported document may be over the limit, as after the patches of several sites. A server may
+     *     refuse it, which ends the import
      */
-    record Entry(boolean isExact) implements RecordLayout {
+    record Entry(boolean isExact, boolean takesOversize) implements RecordLayout {
         private static final List<String> FIELDS = List.of("key", "version", "doc");
         private static final Pattern VERSION = Pattern.compile("\"[0-9a-f]{32}(?:[0-9a-f]{16})*+\"|null");
         private static final String ADVICE = ". If each record is a document, name its key with --key FIELD";
@@ -92,8 +94,10 @@ sealed interface RecordLayout {
                 throw raw.bad("has " + namesOf(others) + " beside \"key\" and \"doc\", which would be lost" + ADVICE);
             }
             String text = JsonText.withoutSpacing(doc.json());
-            // What a server has exported may be over the limit, if several sites have patched it.
             boolean isExported = version != null && version.kind() == JsonToken.VALUE_STRING;
+            if (isExported && !takesOversize && isOversize(text)) {
+                throw raw.bad("has a document of over 1 MiB, which an operator can import without --rejects");
+            }
             return new Document(keyIn(raw, key), null, isExported ? text : withinLimit(raw, text));
         }
 
@@ -133,8 +137,12 @@ sealed interface RecordLayout {
         return key;
     }
 
+    private static boolean isOversize(String document) {
+        return document.getBytes(UTF_8).length > JsonText.DOCUMENT_BYTES;
+    }
+
     private static String withinLimit(RawRecord raw, String document) {
-        if (document.getBytes(UTF_8).length > JsonText.DOCUMENT_BYTES) {
+        if (isOversize(document)) {
             throw raw.bad("has a document of over 1 MiB");
         }
         return document;

@@ -343,6 +343,18 @@ class DocumentSourceTest {
         assertThat(String.join(" ", keys.notes())).contains("\"k0\" on line 4001", "first 3,072 keys");
     }
 
+    @Test
+    void anExportedDocumentOverTheLimitIsRejectedAndCanBeImportedFromTheRejects() throws IOException {
+        String large = "{'t':'" + "x".repeat(1 << 20) + "'}";
+        String entry = "{'key':'%s','version':'" + "0".repeat(32) + "','doc':%s}";
+        byte[] export = bytes(entry.formatted("large", large) + "\n" + entry.formatted("small", "{}"));
+
+        assertThat(readPastRejects("t.jsonl", export, null))
+                .extracting(Document::key)
+                .containsExactly("small");
+        assertThat(read("again.jsonl", Files.readAllBytes(rejected), null)).containsExactly(document("large", large));
+    }
+
     private void assertStops(String name, byte[] content, String cause) {
         assertThatThrownBy(() -> readPastRejects(name, content, "id")).hasMessageContaining(cause);
     }
