@@ -19,6 +19,7 @@ import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.rounds.Rounds;
@@ -154,6 +155,19 @@ class DocumentWritesTest {
             assertThat(sent).hasSize(1);
         }
         assertThat(failure).contains("hung up");
+    }
+
+    @Test
+    void theHeldBackOpsOfABatchShareOneWait() {
+        long began = fast.machine().nanos();
+        for (int op = 0; op < 600; op++) {
+            CompletableFuture<Void> heldBack = one.documents()
+                    .failingLate(began, () -> CompletableFuture.failedFuture(new Unavailable("held back")));
+            assertThatThrownBy(() -> world.await(heldBack)).hasMessageContaining("held back");
+        }
+
+        assertThat(Duration.ofNanos(fast.machine().nanos() - began))
+                .isBetween(Duration.ofMillis(100), Duration.ofSeconds(1));
     }
 
     /** Both count up from a version that is ahead of their clock, so only their random tags told them apart. */

@@ -424,7 +424,11 @@ public final class Documents {
      * version, also if only an earlier try has sent the row.
      */
     public <T> CompletableFuture<T> failingLate(Supplier<CompletableFuture<T>> steps) {
-        long began = ports.loop().nanos();
+        return failingLate(ports.loop().nanos(), steps);
+    }
+
+    /** @param began a moment of the loop's clock by which the version had been chosen */
+    public <T> CompletableFuture<T> failingLate(long began, Supplier<CompletableFuture<T>> steps) {
         return Async.call(steps).exceptionallyCompose(failure -> {
             Throwable cause = Async.cause(failure);
             long left = FAILS_NO_SOONER.toNanos() - (ports.loop().nanos() - began);

@@ -215,11 +215,12 @@ final class BatchOpExecutor {
     private CompletableFuture<Result> write(BatchOp op) {
         WriteOrder order = orderOf(op);
         return documents
-                .failingLate(() -> {
+                // An op that is held back has no version but its reservation's, which is older than the batch.
+                .failingLate(began, () -> {
                     order.requireSettled(op.isRound());
-                    return op.kind() == BatchOp.Kind.RESTORE
+                    return documents.failingLate(() -> op.kind() == BatchOp.Kind.RESTORE
                             ? op.restore().store(writes, op.table(), op.key())
-                            : writes.write(op.table(), op.key(), op.write(), op.reservation(), call.caller(), order);
+                            : writes.write(op.table(), op.key(), op.write(), op.reservation(), call.caller(), order));
                 })
                 .thenApply(BatchOpExecutor::stored);
     }
