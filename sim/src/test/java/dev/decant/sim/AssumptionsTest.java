@@ -112,6 +112,29 @@ class AssumptionsTest {
         assumeTrue(told.endsWith("get k\n  not found\n"), "expected to fail: a rollback checks its copy only at first");
     }
 
+    @Test
+    void aCollectedDeletionIsReadInATableThatWasMadeAfterARetirement() {
+        String told = tell("""
+                deploy east,west
+                cut west
+                retire west
+                wait 1m
+                create hot/1
+                await table
+                put k 1
+                delete k
+                wait 1m
+                move cold/1 as collection collect 5s
+                await collection purged
+                get k at-least 1s
+                end
+                """);
+
+        assertThat(told).contains("delete k\n  ok");
+        assumeFalse(told.contains("at-least 1s\n  not yet"), "expected to fail: a retirement counts for all tables");
+        assertThat(told).contains("at-least 1s\n  not found");
+    }
+
     private static String tell(String story) {
         return SafeguardRemover.all().tell(story, 1, null);
     }
