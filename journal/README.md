@@ -693,3 +693,88 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2400](2400-the-last-failing-seeds.md) The seeds that failed on the frozen release, each with its cause.
 - [2410](2410-the-last-check-of-0-5-0.md) The last check of 0.5.0: nothing lost, three failed cases, and two without a verdict.
 - [2361](2361-what-is-open-in-0-5-0.md) What is open in 0.5.0: the soak, the last seeds, and fixes that wait.
+
+## The bugs of 0.5.0
+
+- [2500](2500-small-changes-loaded-large-rows.md) Small changes loaded large rows without a bound.
+- [2501](2501-a-failed-assertion-was-synced.md) A change whose assertion had failed was synced.
+- [2502](2502-a-page-fetched-too-much-or-too-little.md) A page fetched too much, or too little.
+- [2503](2503-full-disks-refused-reads.md) Full disks refused reads.
+- [2504](2504-no-move-ended-during-a-lag.md) No move ended during a lag.
+- [2505](2505-probes-that-never-outlasted-a-lag.md) Probes that never outlasted a lag.
+- [2506](2506-slow-pages-began-a-stream-anew.md) Slow pages began a stream anew without end.
+- [2507](2507-a-paused-node-ended-a-server.md) A paused node ended a server.
+- [2508](2508-what-a-start-read.md) What a start read.
+- [2509](2509-two-bugs-that-stay-open.md) Two bugs that stay open.
+- [2510](2510-a-starved-node-amid-moves.md) A starved node amid moves.
+- [2511](2511-a-disk-found-after-a-reopening.md) A disk that was found after a reopening split the sites.
+- [2540](2540-a-half-clone-had-the-last-copy.md) A half clone had the last copy (K1).
+- [2541](2541-salvage-deleted-intact-rows.md) Salvage deleted folders that had intact rows.
+- [2542](2542-erased-catalog-rows-came-back.md) Erased catalog rows came back from a damaged folder.
+- [2543](2543-two-lost-disks-and-a-silent-replica.md) After two lost disks, a site answered without a write that a silent replica had (K17).
+- [2544](2544-a-late-announcement-shut-a-catalog.md) A late announcement shut a site's catalog for a lease.
+- [2545](2545-ready-without-its-shards.md) A killed node said that it was ready while it lacked shards.
+- [2546](2546-one-timeout-discarded-a-clone.md) One timeout discarded a whole clone.
+- [2547](2547-a-resumed-machine-was-not-found-out.md) A machine that was resumed with its memory was not found out (K19).
+- [2548](2548-two-bugs-of-disks-that-stay-open.md) Two bugs of disks that stay open (K18, K24).
+- [2550](2550-a-new-site-waited-for-a-dead-node.md) A new site waited for a dead node elsewhere.
+- [2570](2570-an-unused-group-kept-nodes-unready.md) A group that nobody used kept nodes of every site from being ready.
+- [2580](2580-a-batchs-first-op-overruled-its-second.md) A batch's first op overruled its second.
+- [2581](2581-merged-patches-passed-the-limits.md) Merged patches passed the limits.
+- [2582](2582-patched-rows-stalled-a-server.md) Patched rows stalled a server.
+- [2583](2583-feeds-and-late-tries.md) Feeds, late tries and a silent mirror.
+- [2584](2584-a-failed-put-can-undo-a-later-patch.md) A failed put can undo a later patch.
+- [2585](2585-lost-ballots-gave-a-second-winner.md) Lost ballots gave a second winner.
+- [2586](2586-at-least-took-a-lost-write-for-deleted.md) `atLeast` took a lost write for a deleted one.
+- [2620](2620-an-expiry-gave-up-the-last-copy.md) An expiry gave up a table's last copy.
+- [2621](2621-a-site-lost-while-another-joins.md) A site that was lost while another joined could not be retired.
+- [2622](2622-a-lost-shard-was-rolled-back-unasked.md) A lost shard was rolled back unasked.
+- [2623](2623-a-new-site-had-no-seed-left.md) A new site had no seed left.
+- [2624](2624-a-retired-site-heard-of-a-copy-that-it-never-had.md) A retired site heard of a copy that it never had.
+- [2625](2625-a-lost-table-failed-all-plans.md) A lost table failed all plans.
+- [2626](2626-a-watch-for-an-erasure-never-ended.md) A watch for an erasure never ended.
+- [2627](2627-a-cancel-went-back-to-a-retired-site.md) A cancel went back to a retired site.
+- [2628](2628-a-stalled-delete-outlived-an-erasure.md) A stalled delete outlived an erasure.
+- [2629](2629-a-listed-group-had-no-record.md) A listed group had no record.
+- [2630](2630-a-last-copy-was-taken-for-a-deleted-document.md) A last copy was taken for a deleted document.
+- [2631](2631-a-move-collected-beside-old-movers.md) A move could collect beside old movers.
+- [2632](2632-a-catalog-forgot-a-retirement.md) A catalog forgot a retirement.
+- [2633](2633-a-drain-left-two-replicas-on-a-rack.md) A drain left two replicas on one rack.
+- [2634](2634-a-rollback-from-a-retired-site-took-nothing.md) A rollback from a retired site took nothing along.
+- [2635](2635-unequal-leases-gave-a-stale-read.md) Unequal leases gave a stale read.
+- [2636](2636-expiry-loaded-large-documents-without-a-bound.md) Expiry loaded large documents without a bound.
+- [2637](2637-handshakes-claimed-to-have-waited.md) Handshakes claimed to have waited.
+- [2638](2638-what-stays-open-in-moves.md) What stays open in moves.
+- [2640](2640-an-erasure-saved-the-erased-documents.md) An erasure saved the erased documents.
+- [2660](2660-the-old-rings-stayed-open-to-a-retired-site.md) The old rings stayed open to a retired site.
+- [2661](2661-new-servers-served-a-table-that-an-old-one-had-deleted.md) New servers served a table that an old one had deleted.
+- [2662](2662-a-local-upgrade-waited-for-a-retired-sites-mover.md) A local upgrade waited for a retired site's mover.
+- [2663](2663-a-render-renamed-running-servers.md) A render renamed running servers.
+- [2664](2664-commands-that-acted-on-nothing-said-done.md) Commands that acted on nothing said done.
+- [2665](2665-certificates-lacked-key-identifiers.md) Certificates lacked key identifiers.
+- [2666](2666-table-list-failed-on-earlier-servers.md) `table list` failed on earlier servers.
+- [2667](2667-failures-passed-in-silence.md) Failures passed in silence.
+- [2668](2668-init-passed-a-changed-placement.md) `init` passed a changed placement.
+- [2700](2700-a-damaged-gzip-was-imported.md) A damaged gzip was imported.
+- [2701](2701-two-quotes-swallowed-rows.md) Two stray quotes swallowed rows.
+- [2702](2702-an-export-opened-a-private-file.md) An export opened a private file.
+- [2703](2703-a-restore-waited-for-a-later-site.md) A restore waited for a site that joined later.
+- [2704](2704-a-plan-applied-again-said-done.md) A plan that was applied again said "done".
+- [2705](2705-a-mistyped-feed-was-called-deleted.md) A mistyped feed was called deleted.
+- [2706](2706-dry-runs-passed-refused-commands.md) Dry runs passed commands that are refused.
+- [2707](2707-a-mistake-was-not-json.md) A mistake in the usage was not JSON.
+- [2708](2708-a-remote-name-made-a-local-folder.md) A remote name made a local folder.
+- [2709](2709-a-backup-went-on-in-another-cluster.md) A backup went on in another cluster.
+- [2710](2710-a-first-500-paged-nobody.md) A route's first 500 paged nobody.
+- [2711](2711-what-no-local-quorum-can-mend.md) What no local quorum can mend.
+- [2712](2712-a-silent-table-held-up-all-expiry.md) A silent table held up the expiry of others.
+- [2713](2713-two-reads-that-still-fail.md) Two kinds of read that still fail, and a seed.
+- [2714](2714-what-the-first-fixes-cost.md) What the first fixes of 0.5.0's bugs cost.
+- [2720](2720-a-word-opened-a-site-without-a-catalog.md) An operator's word opened a site that had no catalog.
+- [2721](2721-a-rollback-waited-for-a-word-that-did-nothing.md) A rollback waited for a word that did nothing.
+- [2722](2722-a-move-passed-on-what-a-found-disk-had.md) A move passed on what only a found disk had.
+- [2740](2740-an-erasure-skipped-a-wider-reader.md) An erasure skipped a feed's wider reader.
+- [2741](2741-a-wrong-clock-prolonged-a-token.md) A wrong clock prolonged a token.
+- [2742](2742-reads-of-feeds-had-no-bounds.md) Reads of feeds waited, and were kept, without a bound.
+- [2743](2743-first-batches-escaped-a-rate.md) A token's first batches escaped its rate.
+- [2760](2760-erased-rows-that-came-back.md) Erased rows of the catalog that came back.

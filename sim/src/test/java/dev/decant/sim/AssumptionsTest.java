@@ -33,6 +33,30 @@ class AssumptionsTest {
     }
 
     @Test
+    void oldDisksThatShowNoSignWaitForASilentReplica() {
+        String told = tell("""
+                deploy east,west
+                create hot/1
+                await table
+                wait 5s
+                node west-hot* copy
+                wire east-hot* * pull,catch-up,fetch refused
+                wire east-hot3 west-* * open
+                put k 1 at west-s1
+                wait 15s
+                node east-hot3 kill
+                node west-hot* put-back
+                unwire
+                node west-hot* recover
+                wait 30s
+                get k at west-s1
+                """);
+        assertThat(told).contains("put k 1 at west-s1\n  ok");
+
+        assumeFalse(told.contains("not found"), "expected to fail: they pass for a loss of power");
+    }
+
+    @Test
     void aTargetThatGetsOldDisksAtTheMomentOfTheSwitchIsNotReadAlone() {
         String told = tell(BEFORE + """
                 move cold/4 as first held retain 1h
