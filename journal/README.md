@@ -726,6 +726,10 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2584](2584-a-failed-put-can-undo-a-later-patch.md) A failed put can undo a later patch.
 - [2585](2585-lost-ballots-gave-a-second-winner.md) Lost ballots gave a second winner.
 - [2586](2586-at-least-took-a-lost-write-for-deleted.md) `atLeast` took a lost write for a deleted one.
+- [2590](2590-an-imported-export-spoiled-a-backup.md) An imported export spoiled a backup.
+- [2591](2591-an-oversize-record-ignored-rejects.md) An oversize record ignored `--rejects`.
+- [2592](2592-held-back-ops-stalled-a-batch.md) Held-back ops stalled a batch.
+- [2593](2593-a-retirement-ends-at-least.md) A retirement ends `atLeast` of collected deletions.
 - [2620](2620-an-expiry-gave-up-the-last-copy.md) An expiry gave up a table's last copy.
 - [2621](2621-a-site-lost-while-another-joins.md) A site that was lost while another joined could not be retired.
 - [2622](2622-a-lost-shard-was-rolled-back-unasked.md) A lost shard was rolled back unasked.
