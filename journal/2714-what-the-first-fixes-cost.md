@@ -22,6 +22,6 @@ By the medians, moves are 13% slower and take 4% more CPU, and requests take 1% 
 Someone who wrote none of them read the changed checkers, stories and cases. Three changes were laxer, and were put right: the simulated operator's `go-on` for a new site (2550), `History`'s floor after a read that met a real marker, and a storm that no longer removed a rack's last node.
 These remain to be made stricter: the operator removes every kept folder unchecked, a needless `reservation-overtaken` or `doubted-rows-kept` fails no run, and no story needs an erasure's second count of markers.
 
-Two tests in `BatchTest` asked for a status one second after the catalog had lost its power and a disk. They now wait a lease more, which is the cost that 2632 names.
+Three tests in `BatchTest` called a server one second after the catalog had lost its power and a disk. They now wait a lease more, which is the cost that 2632 names.
 
 `ExpiryTest.theDeletedTablesOfOneNameExpireSideBySide` has a fixed seed, but fails on 2 of the first 13, so any change can tip it. Under its random stalls one table was purged 0.1 s before another's last expiry. Without the stalls it also passes on a mover that takes one task at a time, so that is no replacement.

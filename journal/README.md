@@ -774,6 +774,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2712](2712-a-silent-table-held-up-all-expiry.md) A silent table held up the expiry of others.
 - [2713](2713-two-reads-that-still-fail.md) Two kinds of read that still fail, and a seed.
 - [2714](2714-what-the-first-fixes-cost.md) What the first fixes of 0.5.0's bugs cost.
+- [2715](2715-leads-from-a-review-of-the-late-fixes.md) Leads from a review of the late fixes.
 - [2720](2720-a-word-opened-a-site-without-a-catalog.md) An operator's word opened a site that had no catalog.
 - [2721](2721-a-rollback-waited-for-a-word-that-did-nothing.md) A rollback waited for a word that did nothing.
 - [2722](2722-a-move-passed-on-what-a-found-disk-had.md) A move passed on what only a found disk had.

@@ -1222,8 +1222,7 @@ class BatchTest {
         world.nodes().loseSiteCatalog(EAST);
         world.runFor(Duration.ofSeconds(1));
         deployment.movers().forEach(SimulatedProcess::restart);
-        // A catalog that has rebooted gives the other nodes part of a lease to remind it of retirements.
-        world.runFor(world.nodes().shape().lease());
+        outwaitReminders();
         await(() -> status(EAST).hasEnded());
 
         assertThat(tablesOn("cold")).isZero();
@@ -1323,6 +1322,7 @@ class BatchTest {
         eraseSharedItems(2);
         world.nodes().loseSiteCatalog(EAST);
         world.runFor(Duration.ofSeconds(1));
+        outwaitReminders();
         ask(EAST, server -> server.batches().resume("b"));
         deployment.movers().forEach(SimulatedProcess::restart);
         await(() -> status(EAST).hasEnded());
@@ -1345,8 +1345,7 @@ class BatchTest {
         world.nodes().loseSiteCatalog(EAST);
         world.runFor(Duration.ofSeconds(1));
         deployment.movers().forEach(SimulatedProcess::restart);
-        // A catalog that has rebooted gives the other nodes part of a lease to remind it of retirements.
-        world.runFor(world.nodes().shape().lease());
+        outwaitReminders();
         await(() -> status(EAST).hasEnded());
         world.runFor(Duration.ofMinutes(5));
 
@@ -1500,6 +1499,11 @@ class BatchTest {
         world.await(world.ports(world.boot("eraser", "east"), (event, subject, detail) -> {})
                 .metadata()
                 .erase(shared, "t", "u", stamp));
+    }
+
+    /** A catalog that has rebooted gives the other nodes part of a lease to remind it of retirements. */
+    private void outwaitReminders() {
+        world.runFor(world.nodes().shape().lease());
     }
 
     private long pausedMoves() {
