@@ -15,4 +15,4 @@ A review asked whether five admitted losses and wrong answers (K5, K7, K8, K9, K
 Two parts are **not** shown to be inherent, and stay open:
 
 - **A retired site's export lacks its deletions.** The markers are on its disks. No call lists them.
-- **A lease outlives a suspension if both of the machine's clocks miss it.** No lease can do better. But a storage node could refuse a read whose server's view is older than a promotion that the node knows of. That was not tried.
+- **A lease outlives a suspension if both of the machine's clocks miss it.** [3000](3000-a-frozen-server-read-an-old-copy.md) has fixed that.

@@ -185,7 +185,7 @@ public enum Safeguard {
     FLUSH_AT_GAP,
     /** A process that was taken for dead shows again as soon as it writes. {@code HeartbeatTable} */
     ERASE_AT_LAST_COUNTER,
-    /** A lease ends when either clock says so. {@code ServerLease} */
+    /** A lease also ends when the wall clock says so, or the replicas' clocks do. {@code LeaseStart} */
     WALL_CLOCK_LEASE,
     /** An order is listed as pending before it is written. {@code FactWriter} */
     INDEX_BEFORE_ORDER,

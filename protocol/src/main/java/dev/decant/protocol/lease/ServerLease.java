@@ -5,11 +5,9 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,19 +20,6 @@ import java.util.concurrent.CompletableFuture;
 public final class ServerLease {
     private static final int RENEWALS_PER_LEASE = 4;
 
-    /** A moment by both clocks, because the monotonic one may stand still while the machine is suspended. */
-    private record Moment(long nanos, long wallMicros) {
-        static Moment now(ProtocolLoop loop) {
-            return new Moment(loop.nanos(), loop.wallMicros());
-        }
-
-        boolean isWithin(Duration duration, ProtocolLoop loop) {
-            long limit = duration.toNanos();
-            return loop.nanos() - nanos < limit
-                    && (loop.wallMicros() - wallMicros < limit / 1000 || !Safeguard.WALL_CLOCK_LEASE.holds());
-        }
-    }
-
     private final Ports ports;
     private final ProcessIdentity settings;
     private final String run;
@@ -44,7 +29,7 @@ public final class ServerLease {
     private final PeriodicTask heartbeats;
 
     private final Map<String, Long> applied = new TreeMap<>();
-    private Optional<Moment> renewed = Optional.empty();
+    private Optional<LeaseStart> renewed = Optional.empty();
     private CompletableFuture<Void> nextRenewal = new CompletableFuture<>();
     private OptionalLong renewedIn = OptionalLong.empty();
     private long counter;
@@ -73,7 +58,7 @@ public final class ServerLease {
     }
 
     public boolean holds() {
-        return renewed.isPresent() && renewed.get().isWithin(settings.lease(), ports.loop());
+        return renewed.isPresent() && renewed.get().isWithin(settings.lease());
     }
 
     /** Done at the next renewal, if that comes soon enough for a request to wait for it. */
@@ -108,13 +93,12 @@ public final class ServerLease {
     }
 
     private boolean isRenewalDue() {
-        return renewed.isEmpty()
-                || !renewed.get().isWithin(settings.lease().dividedBy(RENEWALS_PER_LEASE), ports.loop());
+        return renewed.isEmpty() || !renewed.get().isWithin(settings.lease().dividedBy(RENEWALS_PER_LEASE));
     }
 
     /** The time is noted first: the lease must not outlast what the invalidation log said, however long the calls take. */
     private CompletableFuture<Void> renew() {
-        Moment noted = Moment.now(ports.loop());
+        LeaseStart noted = new LeaseStart(ports.loop(), ports.metadata());
         OptionalLong epoch = ports.metadata().siteEpoch();
         return beat().thenCompose(written -> applyInvalidations()).thenAccept(foundAny -> {
             extend(noted, epoch);
@@ -135,7 +119,7 @@ public final class ServerLease {
                         ports.loop().wallMicros()));
     }
 
-    private void extend(Moment noted, OptionalLong epoch) {
+    private void extend(LeaseStart noted, OptionalLong epoch) {
         if (!heartbeats.isStarted()) {
             return;
         }
@@ -147,7 +131,7 @@ public final class ServerLease {
                 || (renewedIn.isPresent() && renewedIn.equals(ports.metadata().siteEpoch()));
         boolean keptUp = isNothingLost
                 && renewed.isPresent()
-                && renewed.get().isWithin(settings.limits().logKeep().dividedBy(2), ports.loop());
+                && renewed.get().isWithin(settings.limits().logKeep().dividedBy(2));
         if (!keptUp && Safeguard.FLUSH_AFTER_LAPSE.holds()) {
             cache.markAllStale("after a lapse");
         }

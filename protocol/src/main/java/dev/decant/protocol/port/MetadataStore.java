@@ -42,6 +42,11 @@ public interface MetadataStore {
         return OptionalLong.empty();
     }
 
+    /** How much time this process's monotonic clock has missed so far, by the clocks of the replicas that have answered any call. */
+    default long missedNanos() {
+        return 0;
+    }
+
     /** The calls that this makes may share requests, at the price of a turn of the loop. */
     default void together(Runnable calls) {
         calls.run();

@@ -34,6 +34,8 @@ public final class Machine implements ProtocolLoop {
     private boolean paused;
     private long pauses;
     private long suspendedAt = -1;
+    private boolean isFrozen;
+    private long thawedAt = Long.MIN_VALUE;
 
     public Machine(String name, int site, EventQueue timeline, SeededRandom random, Trace trace) {
         this.name = name;
@@ -149,6 +151,16 @@ public final class Machine implements ProtocolLoop {
         }
     }
 
+    /** A suspension in which the wall clock stands still too, as a paused virtual machine's may. */
+    public void freeze(long nanos) {
+        isFrozen |= isRunning();
+        suspend(nanos);
+    }
+
+    public boolean hasThawedWithin(Duration time) {
+        return thawedAt > timeline.now() - time.toNanos();
+    }
+
     public void wake() {
         if (!paused || crashed) {
             return;
@@ -157,6 +169,9 @@ public final class Machine implements ProtocolLoop {
         paused = false;
         if (suspendedAt >= 0) {
             clocks.sleptFor(timeline.now() - suspendedAt);
+            clocks.stepWall(isFrozen ? suspendedAt - timeline.now() : 0);
+            thawedAt = isFrozen ? timeline.now() : thawedAt;
+            isFrozen = false;
             suspendedAt = -1;
         }
         List<Runnable> tasks = heldTasks;

@@ -74,6 +74,11 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     }
 
     @Override
+    public long missedNanos() {
+        return real.metadata().missedNanos();
+    }
+
+    @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return play(Verb.SETTLE, partition.name(), () -> real.metadata().settle(partition, from, limit));
     }

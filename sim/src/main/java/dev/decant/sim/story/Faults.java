@@ -15,6 +15,7 @@ record Faults(StoryWorld stage, CallTraps traps, Consumer<StoryCommand> ofTheSto
         switch (words.verb()) {
             case "pause" -> each(words, member -> member.machine().pause(UNTIL_RECOVERED));
             case "suspend" -> each(words, member -> member.machine().suspend(UNTIL_RECOVERED));
+            case "freeze" -> each(words, member -> member.machine().freeze(UNTIL_RECOVERED));
             case "isolate" -> each(words, member -> member.machine().setLink(Machine.Link.MUTE));
             case "crash" -> each(words, member -> member.machine().crash());
             case "recover" -> each(words, SimulatedProcess::recover);

@@ -141,6 +141,11 @@ final class CatalogStore implements MetadataStore {
         return OptionalLong.of(siteEpoch);
     }
 
+    @Override
+    public long missedNanos() {
+        return quorums.missedNanos();
+    }
+
     private void noteTerm(Answer<?> answer) {
         Term term = answer.voice().term();
         if (answer.from().id().group() != Group.CATALOG

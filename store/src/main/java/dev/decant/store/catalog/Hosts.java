@@ -1,6 +1,7 @@
 package dev.decant.store.catalog;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.lease.LeaseStart;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.sites.SiteRegistry;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which site's replicas a guest uses. All of its processes must use the same, or a read could miss a write. That choice changes only
@@ -25,9 +27,7 @@ final class Hosts {
     private final Supplier<CatalogStore> catalog;
     private final Set<String> leaving = new HashSet<>();
     private CompletableFuture<Void> renewal = Async.done();
-    private boolean wasGranted;
-    private long sinceNanos;
-    private long sinceMicros;
+    private @Nullable LeaseStart granted;
 
     Hosts(ProtocolLoop loop, StoreAccess access, CharterSource charters, Supplier<CatalogStore> catalog) {
         this.loop = loop;
@@ -61,22 +61,16 @@ final class Hosts {
         return host;
     }
 
-    /** A suspended machine's monotonic clock may stand still, so either clock can end the lease. */
     private boolean isYoungerThan(Duration age) {
-        return wasGranted
-                && loop.nanos() - sinceNanos < age.toNanos()
-                && loop.wallMicros() - sinceMicros < age.toNanos() / 1000;
+        return granted != null && granted.isWithin(age);
     }
 
     private CompletableFuture<Void> renew() {
-        long nanos = loop.nanos();
-        long micros = loop.wallMicros();
+        LeaseStart asked = new LeaseStart(loop, catalog.get());
         return SiteRegistry.leaving(catalog.get(), access.site())
                 .thenAcceptBoth(catalog.get().readFences(), (agreed, charter) -> {
                     leaving.addAll(agreed);
-                    wasGranted = true;
-                    sinceNanos = nanos;
-                    sinceMicros = micros;
+                    granted = asked;
                 });
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.store.host;
 
+import dev.decant.protocol.lease.LeaseStart;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's right to apply the rows of other sites. It lasts for a lease from just before the node read the fences, so a fence
@@ -26,9 +28,7 @@ final class SiteLease {
     private final BooleanSupplier hasSeenFounding;
     private final long startedNanos;
     private boolean isSure;
-    private boolean wasGranted;
-    private long sinceNanos;
-    private long sinceMicros;
+    private @Nullable LeaseStart granted;
 
     SiteLease(StoreClient store, BooleanSupplier isToldToGoOn, BooleanSupplier hasSeenFounding) {
         this.hasSeenFounding = hasSeenFounding;
@@ -39,10 +39,8 @@ final class SiteLease {
         this.site = store.access().site();
     }
 
-    /** A suspended machine's monotonic clock may stand still, so either clock can end it. */
     boolean holds() {
-        long lease = store.charters().leases().toHold().toNanos();
-        return wasGranted && loop.nanos() - sinceNanos < lease && loop.wallMicros() - sinceMicros < lease / 1000;
+        return granted != null && granted.isWithin(store.charters().leases().toHold());
     }
 
     boolean isSure() {
@@ -56,12 +54,9 @@ final class SiteLease {
     }
 
     private CompletableFuture<Void> grantAfter(Supplier<CompletableFuture<Void>> read) {
-        long nanos = loop.nanos();
-        long micros = loop.wallMicros();
+        LeaseStart asked = new LeaseStart(loop, store.metadata());
         return read.get().thenRun(() -> {
-            wasGranted = true;
-            sinceNanos = nanos;
-            sinceMicros = micros;
+            granted = asked;
         });
     }
 

@@ -35,6 +35,7 @@ public final class Quorums {
     private final GroupViews groups;
     private final StoreLimits limits;
     private final SlowNodes slow;
+    private final MissedTime time;
 
     /** Watches the polls in which a holder has failed. */
     private final SlowNodes troubled;
@@ -53,6 +54,7 @@ public final class Quorums {
         this.patient = new PatientCalls(loop, peers, limits);
         this.groups = groups;
         this.limits = limits;
+        this.time = new MissedTime(loop::nanos);
         this.slow = new SlowNodes(loop, limits.hedgeAfter());
         this.troubled = new SlowNodes(loop, limits.retryAfter());
     }
@@ -60,6 +62,11 @@ public final class Quorums {
     /** From now on a replica on this host is the first to be asked, so that its documents cross no network. */
     public void runsOn(String host) {
         slow.prefer(host);
+    }
+
+    /** See {@link MissedTime}. It counts a quorum's answers before the caller gets them. */
+    public long missedNanos() {
+        return time.missedNanos();
     }
 
     public Peers peers() {
@@ -187,6 +194,7 @@ public final class Quorums {
         final List<Answer<A>> answers = new ArrayList<>(Group.FULL_SEATS);
         final List<String> reasons = new ArrayList<>();
         final boolean isRepeatable;
+        final long askedAt = time.micros();
         int asked;
         int repeats;
         int postponements;
@@ -397,14 +405,26 @@ public final class Quorums {
 
         void count(Answer<A> answer) {
             if (group.quorum() == 1) {
-                quorum.complete(List.of(answer));
+                complete(List.of(answer));
             }
             for (Answer<A> earlier : answers) {
                 if (earlier.voice().agreesWith(answer.voice())) {
-                    quorum.complete(List.of(earlier, answer));
+                    complete(List.of(earlier, answer));
                     return;
                 }
             }
+        }
+
+        void complete(List<Answer<A>> enough) {
+            Answer<A> one = enough.get(0);
+            Answer<A> other = enough.get(enough.size() - 1);
+            time.heard(
+                    askedAt,
+                    one.from().node().name(),
+                    one.voice().clockMicros(),
+                    other.from().node().name(),
+                    other.voice().clockMicros());
+            quorum.complete(enough);
         }
     }
 }

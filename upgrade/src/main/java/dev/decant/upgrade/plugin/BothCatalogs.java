@@ -82,4 +82,9 @@ record BothCatalogs(MetadataStore own, MetadataReads.Source old, LateDeletions l
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return own.settle(partition, from, limit);
     }
+
+    @Override
+    public long missedNanos() {
+        return own.missedNanos();
+    }
 }
