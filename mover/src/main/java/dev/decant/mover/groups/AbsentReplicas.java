@@ -11,7 +11,6 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.CollectionNotes;
 import dev.decant.store.transfer.ErasureCalls;
-import dev.decant.store.transfer.HeardCopies;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -90,17 +89,12 @@ final class AbsentReplicas {
                                                         mark.body().vector(),
                                                         store.limits().callTimeout())
                                                 .thenAccept(covered -> {})
-                                        : copies.carryLate(
-                                                        holder,
-                                                        shard,
-                                                        task.table(),
-                                                        source,
-                                                        Copies.sieveOf(task.table(), incarnation))
-                                                .thenCompose(carried -> new HeardCopies(store.metadata())
-                                                        .record(
-                                                                holder,
-                                                                mark.body(),
-                                                                store.loop().wallMicros())))));
+                                        : copies.hear(
+                                                holder,
+                                                shard,
+                                                task.table(),
+                                                source,
+                                                Copies.sieveOf(task.table(), incarnation)))));
     }
 
     private CompletableFuture<CollectionNotes.Note> listOnce(

@@ -232,7 +232,8 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 shard -> replicas.answering(site, shard)
                         .thenCompose(answers -> Async.map(
                                 answers,
-                                it -> carryLate(it.from(), shard, table, keeper, sieveOf(table, incarnation), site))));
+                                it -> carryLate(
+                                        it.from(), shard, table, keeper, sieveOf(table, incarnation), site, false))));
     }
 
     /** For late carries and purges. */
@@ -242,12 +243,25 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     /** Gives the keeper's quorum all that one replica has of a copy which no client reads. */
     CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve) {
-        return carryLate(holder, shard, table, keeper, sieve, holder.site());
+        return carryLate(holder, shard, table, keeper, sieve, holder.site(), false);
+    }
+
+    /** The same before a collection, after which nothing else would show that those rows have been in the table. */
+    CompletableFuture<Void> hear(Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve) {
+        return carryLate(holder, shard, table, keeper, sieve, holder.site(), true);
     }
 
     private CompletableFuture<Void> carryLate(
-            Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve, String site) {
-        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0).through(sieve);
+            Holder holder,
+            Shard shard,
+            String table,
+            Storage keeper,
+            Optional<Sieve> sieve,
+            String site,
+            boolean vouches) {
+        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0)
+                .through(sieve)
+                .vouching(vouches);
         return replicas.isGone(keeper)
                 .thenCompose(isGone -> isGone
                         ? CompletableFuture.completedFuture(Outcome.DONE)

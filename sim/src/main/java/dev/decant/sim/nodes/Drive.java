@@ -67,6 +67,7 @@ public final class Drive {
     private final Map<ReplicaId, Folder> folders = new TreeMap<>();
     private final Deque<byte[]> unsyncedNotes = new ArrayDeque<>();
     private final List<Aside> aside = new ArrayList<>();
+    private final List<String> doubted = new ArrayList<>();
     private Optional<byte[]> note = Optional.empty();
     private boolean isFull;
     private long freeBytes = BYTES;
@@ -114,6 +115,7 @@ public final class Drive {
     public void putBack(Copy copy) {
         note = copy.note;
         aside.clear();
+        doubted.clear();
         for (Folder folder : folders.values()) {
             folder.isDamaged = false;
             folder.replace(copy.folders.getOrDefault(folder.replica(), DiskImage.EMPTY));
@@ -143,9 +145,10 @@ public final class Drive {
         }
     }
 
-    /** As an operator does with the folders that the node has said it keeps. */
+    /** As an operator does with the folders and documents that the node has said it keeps. */
     void removeKept() {
         aside.removeIf(it -> it.isKept);
+        doubted.clear();
     }
 
     /** Gives an action that puts back what the machine's memory says of its folders now. */
@@ -300,7 +303,13 @@ public final class Drive {
                 if (isFull) {
                     throw new DiskFailure(DiskFailure.Kind.PASSING, "the disk is full", null);
                 }
+                doubted.add(name);
             });
+        }
+
+        @Override
+        public CompletableFuture<List<String>> doubted() {
+            return soon().thenApply(ready -> List.copyOf(doubted));
         }
 
         @Override

@@ -37,7 +37,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
     static final String ASIDE = "aside";
 
     private static final String DELETED = "deleted";
-    private static final String DOUBTED = "doubted";
+    static final String DOUBTED = "doubted";
 
     private final Path folder;
     private final Proofs proofs;
@@ -254,6 +254,11 @@ public final class RocksDisks implements Disks, AutoCloseable {
                     return true;
                 })
                 .thenAccept(kept -> {});
+    }
+
+    @Override
+    public CompletableFuture<List<String>> doubted() {
+        return inTurn(DOUBTED, () -> List.copyOf(Folders.names(folder.resolve(DOUBTED))));
     }
 
     @Override

@@ -135,8 +135,13 @@ final class Upkeep implements AutoCloseable {
         long nanos = System.nanoTime() - countedAt;
         countedRows += rows;
         countedAt += nanos;
-        String[] aside = new File(dataFolder, RocksDisks.ASIDE).list();
-        load = new Disks.Load(Math.round(rows * 1e9 / nanos), busyDisks(), aside == null ? 0 : aside.length);
+        int waiting = namesIn(RocksDisks.ASIDE) + Math.min(1, namesIn(RocksDisks.DOUBTED));
+        load = new Disks.Load(Math.round(rows * 1e9 / nanos), busyDisks(), waiting);
+    }
+
+    private int namesIn(String folder) {
+        String[] names = new File(dataFolder, folder).list();
+        return names == null ? 0 : names.length;
     }
 
     void reclaim() {

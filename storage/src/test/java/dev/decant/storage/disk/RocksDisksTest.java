@@ -101,6 +101,7 @@ class RocksDisksTest {
     @Test
     void aDoubtedDocumentOutlivesARestart() {
         await(machine.disks.keepDoubted("one", Rows.bytes("text")));
+        assertThat(await(machine.disks.doubted())).containsExactly("one");
         machine.restart(true);
         assertThat(machine.data.resolve("doubted/one")).hasContent("text");
     }

@@ -85,6 +85,20 @@ public record Lineage(@Tag(1) List<Part> parts) {
         return hashes;
     }
 
+    /** Whether it speaks of each storage and hash that the other does. Fills in two sites agree in that, though not in their positions. */
+    public boolean descendsAs(Lineage other) {
+        return other.parts.stream()
+                .noneMatch(part -> of(part.storage, part.range()).isEmpty());
+    }
+
+    /** Says nothing of any storage but the one that was made last. */
+    public Lineage latest() {
+        return parts.isEmpty()
+                ? this
+                : new Lineage(List.copyOf(
+                        parts.subList(firstPartOf(parts.get(parts.size() - 1).storage), parts.size())));
+    }
+
     /** Says nothing of other hashes. */
     public Lineage within(HashRange range) {
         return new Lineage(parts.stream()

@@ -9,7 +9,8 @@ import java.util.Optional;
  * @param trimmed the last positions of this shard's entries that the log has dropped
  * @param erasedUpTo 0, or for a purged shard, the timestamp up to which the log takes none of its entries
  * @param wipedUpTo the same, once the files have been rewritten. For ballots, any number that grows with each erasure
- * @param sealedAt for a shard that was filled and is sealed or purged, the replica's vector just before
+ * @param sealedAt for a shard that was filled and is sealed, the replica's vector just before
+ * @param voucher for a purged shard, what its last carry left
  */
 public record ShardRecord(
         @Tag(1) Shard shard,
@@ -19,9 +20,10 @@ public record ShardRecord(
         @Tag(5) LogVector trimmed,
         @Tag(64) long erasedUpTo,
         @Tag(65) long wipedUpTo,
-        @Tag(67) Optional<LogVector> sealedAt) {
+        @Tag(67) Optional<LogVector> sealedAt,
+        @Tag(68) Optional<Voucher> voucher) {
     public ShardRecord(Shard shard, ShardState state, String table, Lineage lineage, LogVector trimmed) {
-        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty());
+        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty(), Optional.empty());
     }
 
     public static ShardRecord unknown(Shard shard) {
@@ -38,7 +40,8 @@ public record ShardRecord(
                 trimmed,
                 Math.max(erased, erasedUpTo),
                 Math.max(wiped, wipedUpTo),
-                sealedAt);
+                sealedAt,
+                voucher);
     }
 
     /** Up to where a replica with this vector has all of the shard's rows. A sealed shard takes none, though the vector goes on. */
@@ -46,11 +49,6 @@ public record ShardRecord(
         return state == ShardState.FILLED
                 ? vector
                 : sealedAt.filter(it -> state == ShardState.SEALED).orElse(LogVector.EMPTY);
-    }
-
-    /** Up to where the replica has handed the shard's rows over by its purge. */
-    public LogVector purgedUpTo() {
-        return sealedAt.filter(it -> state == ShardState.PURGED).orElse(LogVector.EMPTY);
     }
 
     /** All that the shard has on a replica with this vector. It means nothing once the shard is sealed. */

@@ -51,6 +51,9 @@ public interface Disks {
     /** Writes a file that only an operator reads or deletes. Done once it is synced. */
     CompletableFuture<Void> keepDoubted(String name, byte[] content);
 
+    /** The names of those that an operator has not deleted yet. */
+    CompletableFuture<List<String>> doubted();
+
     /** As of a few seconds ago. */
     Space space();
 

@@ -13,6 +13,7 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Term;
+import dev.decant.store.format.Voucher;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.replica.PendingRows.Place;
@@ -142,13 +143,14 @@ final class Commit {
                 old,
                 ShardState.FILLED,
                 table.isEmpty() ? old.table() : table,
-                old.lineage().raise(lineage));
+                old.lineage().raise(lineage),
+                Optional.empty());
     }
 
     void seal(Shard shard) {
         ShardRecord old = shard(shard);
         if (!old.state().isSealed()) {
-            change(old, ShardState.SEALED, old.table(), old.lineage());
+            change(old, ShardState.SEALED, old.table(), old.lineage(), Optional.empty());
             seals.add(shard);
         }
     }
@@ -160,25 +162,25 @@ final class Commit {
     }
 
     /** The shard's entries stay until they are trimmed: a feed may have yet to read them. */
-    void purge(Shard shard) {
+    void purge(Shard shard, Optional<Voucher> voucher) {
         ShardRecord old = shard(shard);
         if (!state.shard(shard).state().isSealed()) {
             throw new Unavailable("its shard of storage " + shard.storage() + " is not sealed");
         }
         if (old.state() != ShardState.PURGED) {
-            change(old, ShardState.PURGED, old.table(), Lineage.NONE);
+            change(old, ShardState.PURGED, old.table(), Lineage.NONE, voucher);
             Layout.spans(shard).forEach(it -> batch.deleteRange(Column.ROWS, it.from(), it.to()));
             state.lastLogged(shard).logs().forEach(log -> batch.delete(Column.STATE, Layout.lastLoggedKey(shard, log)));
         }
     }
 
-    private void change(ShardRecord old, ShardState next, String table, Lineage lineage) {
+    private void change(ShardRecord old, ShardState next, String table, Lineage lineage, Optional<Voucher> voucher) {
         know(old.shard());
         Optional<LogVector> sealedAt = next == ShardState.SEALED && old.state() == ShardState.FILLED
                 ? Optional.of(state.vector())
-                : old.sealedAt().filter(it -> next == ShardState.PURGED);
+                : Optional.empty();
         ShardRecord changed = new ShardRecord(
-                old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo(), old.wipedUpTo(), sealedAt);
+                old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo(), old.wipedUpTo(), sealedAt, voucher);
         if (!changed.equals(old)) {
             records.put(old.shard(), changed);
         }
@@ -265,7 +267,8 @@ final class Commit {
                         trimmed,
                         old.erasedUpTo(),
                         old.wipedUpTo(),
-                        old.sealedAt()));
+                        old.sealedAt(),
+                        old.voucher()));
     }
 
     /** About a chunk's bytes with its keys. A log's sum of these is stored, so this must never change. */

@@ -2,6 +2,7 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -89,7 +90,7 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
 
     @Override
     public Optional<Row> get(Shard shard, Key key) {
-        return values(Layout.rowKey(shard, key)).stream()
+        return values(Column.ROWS, Layout.rowKey(shard, key)).stream()
                 .flatMap(value -> row(shard, key, value).stream())
                 .reduce(Row::merge);
     }
@@ -110,15 +111,15 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
         if (!Layout.isApart(value)) {
             return Optional.of(Layout.row(key, value)).filter(Row::isIntact);
         }
-        return values(Layout.cellKey(shard, key)).stream()
+        return values(Column.ROWS, Layout.cellKey(shard, key)).stream()
                 .map(cell -> Layout.row(key, value, cell))
                 .filter(row -> row.isIntact() && row.head().equals(Layout.head(key, value)))
                 .findFirst();
     }
 
-    private List<byte[]> values(byte[] key) {
+    private List<byte[]> values(Column column, byte[] key) {
         List<byte[]> values = new ArrayList<>(1);
-        remains.scan(Column.ROWS, key, Arrays.copyOf(key, key.length + 1), (same, value) -> values.add(value));
+        remains.scan(column, key, Arrays.copyOf(key, key.length + 1), (same, value) -> values.add(value));
         return values;
     }
 
@@ -140,6 +141,30 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
         });
         return Optional.of(
                 new LoggedKeys(List.copyOf(keys), Optional.of(reached[0]).filter(it -> keys.size() >= limit)));
+    }
+
+    @Override
+    public Optional<Lineage> originBeyond(Shard shard, LogVector since) {
+        LogVector[] written = {since};
+        LogVector[] unbroken = {since};
+        remains.scan(Column.STATE, Layout.logStateKey(0), Layout.logStateKey(Long.MAX_VALUE), (key, value) -> {
+            long position = Tagged.decode(Layout.LogState.class, value).position();
+            written[0] = written[0].raise(LogVector.of(Layout.lastNumber(key), position));
+            return true;
+        });
+        remains.scan(Column.LOG, Layout.chunkKey(0, 0), Layout.chunkKey(Long.MAX_VALUE, 0), (key, value) -> {
+            long log = Layout.logOfChunk(key);
+            LogVector end = LogVector.of(log, Layout.lastNumber(key));
+            written[0] = written[0].raise(end);
+            if (end.at(log) - Tagged.decode(LogChunk.class, value).size() <= unbroken[0].at(log)) {
+                unbroken[0] = unbroken[0].raise(end);
+            }
+            return true;
+        });
+        return values(Column.STATE, Layout.recordKey(shard)).stream()
+                .map(it -> Tagged.decode(ShardRecord.class, it).lineage())
+                .reduce(Lineage::raise)
+                .filter(it -> unbroken[0].covers(written[0]));
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Voice;
+import dev.decant.store.format.Voucher;
 import dev.decant.store.port.FileImages;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.PendingRows.Place;
@@ -290,10 +291,10 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public CompletableFuture<Void> purge(Shard shard) {
+    public CompletableFuture<Void> purge(Shard shard, Optional<Voucher> voucher) {
         loader.fillHasEnded(shard);
         return core.queue()
-                .submit(commit -> commit.purge(shard))
+                .submit(commit -> commit.purge(shard, voucher))
                 .thenRun(() -> Layout.spans(shard).forEach(core.disk()::reclaim));
     }
 

@@ -9,6 +9,7 @@ import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
+import dev.decant.store.format.Voucher;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.transfer.MarkReader.Mark;
 import dev.decant.store.transfer.TransferCalls.Carry;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Gives this site's quorum of a storage that stays, the <em>keeper</em>, all that this replica has of a shard. The keeper's marks
@@ -29,6 +31,23 @@ final class Carrier {
     private static final int KEEPERS_AT_ONCE = 4;
 
     private record Keeper(Shard shard, String site) {}
+
+    /** @param vouchers one for each keeper, if the carry vouches */
+    private record Carried(Outcome outcome, List<Voucher> vouchers) {
+        static final Carried NOTHING = new Carried(Outcome.DONE, List.of());
+
+        Carried then(Carried next) {
+            return new Carried(
+                    outcome.then(next.outcome),
+                    Stream.concat(vouchers.stream(), next.vouchers.stream()).toList());
+        }
+
+        Optional<Voucher> voucher() {
+            return vouchers.stream()
+                    .reduce(Voucher::and)
+                    .filter(it -> !it.upTo().isEmpty());
+        }
+    }
 
     private final Workbench bench;
     private final LocalReplica run;
@@ -59,12 +78,12 @@ final class Carrier {
         if (purge == null) {
             purge = run.seal(shard)
                     .thenCompose(closed -> Safeguard.REPLICA_HANDS_OVER.holds()
-                            ? carry(carry, wanted)
-                            : CompletableFuture.completedFuture(Outcome.DONE))
-                    .thenCompose(carried -> run.purge(shard).thenApply(purged -> {
+                            ? carryToAll(carry.vouching(true), wanted)
+                            : CompletableFuture.completedFuture(Carried.NOTHING))
+                    .thenCompose(carried -> run.purge(shard, carried.voucher()).thenApply(purged -> {
                         receipts.remove(shard);
                         fills.forget(shard);
-                        return carried;
+                        return carried.outcome;
                     }));
             purging.put(shard, purge);
             purge.whenComplete((outcome, failure) -> purging.remove(shard));
@@ -73,7 +92,15 @@ final class Carrier {
     }
 
     CompletableFuture<Outcome> carry(Carry carry, BooleanSupplier wanted) {
-        Outcome[] total = {Outcome.DONE};
+        return carryToAll(carry, wanted)
+                .thenCompose(carried -> carried.voucher()
+                        .map(it -> new HeardCopies(bench).record(carry.from(), it))
+                        .orElseGet(Async::done)
+                        .thenApply(recorded -> carried.outcome));
+    }
+
+    private CompletableFuture<Carried> carryToAll(Carry carry, BooleanSupplier wanted) {
+        Carried[] total = {Carried.NOTHING};
         return (carry.forQuorum()
                         ? bench.coverQuorum(carry.from(), Optional.of(carry.priority()), wanted)
                         : Async.done())
@@ -115,7 +142,7 @@ final class Carrier {
                                 .exceptionallyCompose(failure -> bench.marks().ofFilled(receipt.site(), keeper)));
     }
 
-    private CompletableFuture<Outcome> carryTo(
+    private CompletableFuture<Carried> carryTo(
             Shard keeper, List<Answer<Mark>> quorum, Carry carry, BooleanSupplier wanted) {
         Shard from = carry.from();
         Receipt receipt = receiptOf(carry, keeper);
@@ -126,7 +153,8 @@ final class Carrier {
         HashRange shared = from.range().within(keeper.range());
         LogVector since = kept.of(from.storage(), shared);
         if (isAccountedFor(run.shard(from), shared, kept) && since.covers(run.lastLogged(from))) {
-            return CompletableFuture.completedFuture(Outcome.DONE);
+            return CompletableFuture.completedFuture(new Carried(
+                    Outcome.DONE, vouchersOf(carry, run.shard(from).rowsUpTo(run.vector()), quorum, LogVector.EMPTY)));
         }
         Lineage had = quorum.stream().map(it -> it.body().whole()).reduce(Lineage.NONE, Lineage::raise);
         return bench.withSnapshot(snapshot -> {
@@ -136,7 +164,7 @@ final class Carrier {
             return (isAccountedFor(shard, shared, kept) ? handover.loggedBeyond(since) : handover.whatIsLacking())
                     .thenCompose(handed -> {
                         Lineage keeperHad = had.raise(keeper.storage(), handover.keeperHad());
-                        if (shard.state().isSealed()) {
+                        if (shard.state().isSealed() || carry.vouches()) {
                             // Not the marks: a keeper that was filled again has a lineage of its own lost logs.
                             return requireStillKept(
                                     receipt.site(),
@@ -150,8 +178,27 @@ final class Carrier {
                         }
                         return Async.done();
                     })
-                    .thenApply(done -> handover.outcome());
+                    .thenApply(done -> new Carried(
+                            handover.outcome(),
+                            vouchersOf(carry, shard.rowsUpTo(snapshot.vector()), quorum, handover.keeperHad())));
         });
+    }
+
+    private static List<Voucher> vouchersOf(Carry carry, LogVector upTo, List<Answer<Mark>> quorum, LogVector written) {
+        if (!carry.vouches()) {
+            return List.of();
+        }
+        ShardRecord keeper = quorum.get(0).body().shard();
+        HashRange shared = carry.from().range().within(keeper.shard().range());
+        LogVector logged = quorum.stream()
+                .map(it -> it.body().vector())
+                .reduce(LogVector::lower)
+                .orElseThrow()
+                .raise(written);
+        return List.of(new Voucher(
+                upTo,
+                Lineage.NONE.raise(keeper.shard().storage(), logged).within(shared),
+                keeper.lineage().within(shared).latest()));
     }
 
     /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */

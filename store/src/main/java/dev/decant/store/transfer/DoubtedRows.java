@@ -9,8 +9,10 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.Voucher;
 import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.ReplicaSnapshot;
 import java.util.HexFormat;
@@ -18,12 +20,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves the documents that a late carry leaves out, if they may be a write's last copy. One that this replica logged within the keeper's
- * lineage, {@link HeardCopies} or a neighbour's purge was in the table, and so has been deleted since.
- * Any other can be neither served nor destroyed.
+ * Saves the documents that a replica's last carry leaves out, if they may be a write's last copy. One that the keeper's lineage or a
+ * {@link Voucher} accounts for was in the table, and so has been deleted since. Any other can be neither served nor destroyed.
  */
 final class DoubtedRows {
     private final Workbench bench;
@@ -43,7 +45,7 @@ final class DoubtedRows {
         List<Row> documents = withheld.stream()
                 .filter(it -> it.isIntact() && it.isWritten() && !it.head().deleted())
                 .toList();
-        if (documents.isEmpty()) {
+        if (documents.isEmpty() || !carry.vouches()) {
             return Async.done();
         }
         if (inDoubt == null) {
@@ -61,36 +63,50 @@ final class DoubtedRows {
         HashRange shared = from.range().within(keeper.range());
         return bench.marks()
                 .ofFilled(bench.siteOf(carry), keeper)
-                .thenApply(quorum -> quorum.stream()
-                        .map(it -> it.body().whole().of(from.storage(), shared))
-                        .reduce(LogVector.EMPTY, LogVector::raise))
-                .thenCombine(new HeardCopies(bench.catalog()).of(from), LogVector::raise)
-                .thenCombine(purgedByOthers(from), LogVector::raise)
-                .thenCompose(heard -> bench.work(
-                        Optional.of(carry.priority()),
-                        () -> NewKeys.of(
-                                snapshot,
-                                from,
-                                heard,
-                                KeySpan.of(shared),
-                                bench.limits().carriedKeys())));
+                .thenApply(
+                        quorum -> quorum.stream().map(it -> it.body().whole()).reduce(Lineage.NONE, Lineage::raise))
+                .thenCompose(mark -> new HeardCopies(bench)
+                        .of(from)
+                        .thenCombine(
+                                ofPurges(from),
+                                (heard, purged) -> Stream.concat(heard.stream(), purged.stream())
+                                        .map(it -> it.beside(mark, shared))
+                                        .reduce(mark.of(from.storage(), shared), LogVector::raise))
+                        .thenCompose(vouched ->
+                                bench.work(Optional.of(carry.priority()), () -> beyond(mark, vouched, shared))));
     }
 
-    /** A neighbour that does not answer vouches for nothing. It is not waited for, as it may be gone for good. */
-    private CompletableFuture<LogVector> purgedByOthers(Shard shard) {
+    /** What a fill brought is in no log, so all is in doubt if the table has lost that fill. */
+    private Predicate<Glance> beyond(Lineage mark, LogVector vouched, HashRange shared) {
+        return snapshot.originBeyond(carry.from(), vouched)
+                        .filter(origin -> mark.descendsAs(origin.within(shared)))
+                        .isPresent()
+                ? NewKeys.of(
+                        snapshot,
+                        carry.from(),
+                        vouched,
+                        KeySpan.of(shared),
+                        bench.limits().carriedKeys())
+                : row -> true;
+    }
+
+    /** Of every site. A replica that does not answer vouches for nothing. It is not waited for, as it may be gone for good. */
+    private CompletableFuture<List<Voucher>> ofPurges(Shard shard) {
         return bench.quorums()
                 .groups()
                 .group(shard.group())
                 .thenCompose(group -> Async.map(
-                        group.candidatesIn(bench.site()),
+                        group.sites().stream()
+                                .flatMap(site -> group.candidatesIn(site).stream())
+                                .toList(),
                         holder -> bench.marks()
                                 .of(holder, shard)
-                                .thenApply(it -> it.body().shard().purgedUpTo())
+                                .thenApply(it -> it.body().shard().voucher())
                                 .exceptionally(failure -> {
                                     PeriodicTask.reportIfBug(bench.ports().events(), "", failure);
-                                    return LogVector.EMPTY;
+                                    return Optional.empty();
                                 })))
-                .thenApply(all -> all.stream().reduce(LogVector.EMPTY, LogVector::raise));
+                .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
     }
 
     private CompletableFuture<Void> save(List<Row> rows) {

@@ -135,6 +135,20 @@ final class Eraser {
             throw new Unavailable("it may have a folder in aside/");
         }
         return run.cover(ask.vector(), bench.limits().callTimeout())
-                .thenCompose(covered -> run.traces().erase(ask.shards(), ask.floor()));
+                .thenCompose(covered -> requireNoneDoubted(ask))
+                .thenCompose(none -> run.traces().erase(ask.shards(), ask.floor()))
+                // The first look spares rewriting the files at each try, but a purge may have ended since.
+                .thenCompose(erased -> requireNoneDoubted(ask));
+    }
+
+    private CompletableFuture<Void> requireNoneDoubted(Erasure ask) {
+        return bench.ports().disks().doubted().thenAccept(names -> {
+            if (ask.shards().stream()
+                    .map(Shard::storage)
+                    .distinct()
+                    .anyMatch(id -> names.stream().anyMatch(it -> it.startsWith(id)))) {
+                throw new Unavailable("it has documents of the table in doubted/");
+            }
+        });
     }
 }

@@ -2,41 +2,34 @@ package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
-import dev.decant.protocol.port.MetadataStore;
-import dev.decant.protocol.support.Async;
-import dev.decant.store.format.Holder;
-import dev.decant.store.format.LogVector;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.format.Shard;
-import dev.decant.store.format.ShardRecord;
-import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Voucher;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** How far collections have heard the replicas of an old copy. What was logged within that has been in the table: see {@link DoubtedRows}. */
-public record HeardCopies(MetadataStore metadata) {
-    /** @param mark from before a late carry of the replica, which has ended */
-    public CompletableFuture<Void> record(Holder holder, MarkReader.Mark mark, long wallMicros) {
-        ShardRecord held = mark.shard();
-        if (held.state() == ShardState.PURGED) {
-            return Async.done();
-        }
-        Shard shard = held.shard();
-        TakenBaseline heard = new TakenBaseline(shard, held.sealedAt().orElse(mark.vector()), List.of());
-        return metadata.write(
-                partitionOf(shard),
-                List.of(new MetadataRow(shard.range().from() + " " + holder.id(), wallMicros, Tagged.encode(heard))));
+/** The vouchers of the replicas that a collection has heard before they were purged: see {@link DoubtedRows}. */
+record HeardCopies(Workbench bench) {
+    CompletableFuture<Void> record(Shard shard, Voucher voucher) {
+        byte[] value = Tagged.encode(voucher);
+        return bench.catalog()
+                .write(
+                        partitionOf(shard),
+                        List.of(new MetadataRow(HexFormat.of().toHexDigits(Key.digest(value)), 1, value)));
     }
 
-    CompletableFuture<LogVector> of(Shard shard) {
-        return TakenBaseline.read(metadata, partitionOf(shard))
-                .thenApply(all -> Optional.ofNullable(all.get(shard))
-                        .map(TakenBaseline::vector)
-                        .orElse(LogVector.EMPTY));
+    CompletableFuture<List<Voucher>> of(Shard shard) {
+        return MetadataReads.all(bench.catalog()::read, partitionOf(shard), TakenBaseline.LINES_AT_ONCE)
+                .thenApply(rows -> rows.stream()
+                        .map(it -> Tagged.decode(Voucher.class, it.value()))
+                        .toList());
     }
 
     private static MetadataPartition partitionOf(Shard shard) {
-        return MetadataPartition.inGroup("heard", shard.storage());
+        return MetadataPartition.inGroup(
+                "vouchers", shard.storage() + "/" + shard.range().from());
     }
 }

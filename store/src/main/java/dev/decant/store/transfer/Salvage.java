@@ -241,7 +241,9 @@ final class Salvage {
     }
 
     private Handover handover(Folder from, Shard shard, Shard keeper, Optional<Sieve> sieve) {
-        Carry carry = new Carry(shard, List.of(keeper), false, WorkPriority.REPAIR, 0).through(sieve);
+        Carry carry = new Carry(shard, List.of(keeper), false, WorkPriority.REPAIR, 0)
+                .through(sieve)
+                .vouching(true);
         return new Handover(bench, from.rows, carry, keeper, run::isOpen);
     }
 

@@ -35,11 +35,7 @@ public record TakenBaseline(
 
     /** Those of all sites together. */
     public static CompletableFuture<Map<Shard, TakenBaseline>> read(MetadataStore metadata, String target) {
-        return read(metadata, partitionOf(target));
-    }
-
-    static CompletableFuture<Map<Shard, TakenBaseline>> read(MetadataStore metadata, MetadataPartition partition) {
-        return MetadataReads.all(metadata::read, partition, LINES_AT_ONCE)
+        return MetadataReads.all(metadata::read, partitionOf(target), LINES_AT_ONCE)
                 .thenApply(rows -> rows.stream()
                         .map(it -> Tagged.decode(TakenBaseline.class, it.value()))
                         .collect(Collectors.toMap(TakenBaseline::shard, it -> it, TakenBaseline::and)));

@@ -17,6 +17,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Voucher;
 import dev.decant.store.port.Network.Lane;
 import java.util.List;
 import java.util.Optional;
@@ -251,6 +252,7 @@ public final class TransferCalls {
      * @param forQuorum see {@link Send}
      * @param bytesPerSecond 0 for no limit
      * @param site whose quorum of the keepers gets the rows, or empty for the one that the replica's own site uses
+     * @param vouches whether it leaves a {@link Voucher}, as a purge always does. Only then does it save {@link DoubtedRows}
      */
     public record Carry(
             @Tag(1) Shard from,
@@ -259,17 +261,22 @@ public final class TransferCalls {
             @Tag(4) WorkPriority priority,
             @Tag(5) long bytesPerSecond,
             @Tag(9) String site,
-            @Tag(30) Optional<Sieve> sieve) {
+            @Tag(30) Optional<Sieve> sieve,
+            @Tag(64) boolean vouches) {
         public Carry(Shard from, List<Shard> keepers, boolean forQuorum, WorkPriority priority, long bytesPerSecond) {
-            this(from, keepers, forQuorum, priority, bytesPerSecond, "", Optional.empty());
+            this(from, keepers, forQuorum, priority, bytesPerSecond, "", Optional.empty(), false);
         }
 
         public Carry into(String host) {
-            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, host, sieve);
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, host, sieve, vouches);
         }
 
         public Carry through(Optional<Sieve> other) {
-            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, other);
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, other, vouches);
+        }
+
+        public Carry vouching(boolean does) {
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, sieve, does);
         }
     }
 

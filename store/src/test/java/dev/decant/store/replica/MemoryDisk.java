@@ -119,6 +119,11 @@ final class MemoryDisk implements Disks, Disk, Workers {
     }
 
     @Override
+    public CompletableFuture<List<String>> doubted() {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
     public CompletableFuture<Void> keepDoubted(String name, byte[] content) {
         return Async.done();
     }

@@ -141,9 +141,10 @@ class SingleReplicaTest {
         List<Row> rows = group.rows("k", 3, 100);
         loop.await(group.write("site0", rows));
         loop.await(node.run().write(TestGroup.shard(2), rows, false));
-        assertThatThrownBy(() -> loop.await(node.run().purge(SHARD))).hasMessageContaining("not sealed");
+        assertThatThrownBy(() -> loop.await(node.run().purge(SHARD, Optional.empty())))
+                .hasMessageContaining("not sealed");
         loop.await(node.run().seal(SHARD));
-        loop.await(node.run().purge(SHARD));
+        loop.await(node.run().purge(SHARD, Optional.empty()));
         assertThat(node.disk.column(Disk.Column.ROWS)).hasSize(6);
         assertThat(node.run().shards()).extracting(ShardRecord::shard).containsExactly(TestGroup.shard(2));
     }
@@ -167,7 +168,7 @@ class SingleReplicaTest {
     void aFileDoesNotLandAfterASeal() {
         node.disk.hold = new CompletableFuture<>();
         CompletableFuture<Void> loaded = node.run().load(List.of(new Piece(SHARD, group.rows("k", 8, 5))), PACED);
-        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD)));
+        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD, Optional.empty())));
         node.disk.hold.complete(null);
         loop.await(loaded);
         assertThat(node.disk.column(Disk.Column.ROWS)).isEmpty();
@@ -177,7 +178,7 @@ class SingleReplicaTest {
     void aParcelDoesNotLandAfterASeal() {
         node.disk.hold = new CompletableFuture<>();
         CompletableFuture<Void> loaded = node.run().load(SHARD, parcelOf(node.run(), group.rows("k", 8, 5)), PACED);
-        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD)));
+        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD, Optional.empty())));
         node.disk.hold.complete(null);
         loop.await(loaded);
         assertThat(node.disk.column(Disk.Column.ROWS)).isEmpty();
