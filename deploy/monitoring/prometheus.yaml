@@ -13,6 +13,7 @@ scrape_configs:
     scrape_interval: 15s
     scheme: https
     tls_config: {ca_file: /etc/decant/ca.pem}
+    authorization: {credentials_file: /etc/prometheus/decant-token}
     static_configs:
       - targets: [10.1.0.1:7080]
         labels: {site: us-east}

@@ -6,8 +6,8 @@ info:
   description: |
     A JSON table store across sites, whose tables move while they stay live. Any server of any site takes any call.
 
-    A 2xx is done, and durable at a quorum of the answering server's site. A 4xx was refused, and nothing changed.
-    After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again.
+    A 2xx is done, and durable at a quorum of the answering server's site, or of the site that stores the table for it. A 4xx was refused, and nothing changed.
+    After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again with its reservation.
 
     Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, and a condition that the call does not list. So do `Content-Encoding`, a digest of the body, a patch's `Content-Type` on another call, trailers, and any `Transfer-Encoding` but `chunked`.
     Writes to documents, `POST /v1/tokens`, repairs, pauses, resumes, holds, limits and changes of placements take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
@@ -759,7 +759,7 @@ paths:
       description: >-
         Within a second, and for so long, the answering server's site does no copying, comparing, compacting or
         reclaiming. No move enters `mirroring`; those already there go on to `promoted`. Flushes and a
-        node's catching up go on too. A later call replaces it, so `0s` ends it.
+        node's catching up go on too, and so does a compaction without which clients' writes would stop. A later call replaces it, so `0s` ends it.
       x-role: operator
       requestBody:
         content:

@@ -74,11 +74,12 @@ class ReleaseIT {
         sh(render);
         sh("etc/control start storage");
         sh("decant init" + config + " | grep -o 'cluster: .*' >>trial.yaml");
-        assertThat(sh("etc/control wait storage && decant doctor" + config)).contains("cluster = none");
+        assertThat(sh("etc/control wait storage && { decant doctor" + config + "; test $? = 1; }"))
+                .contains("cluster = none");
         sh(render);
-        assertThat(sh("decant doctor" + config))
+        assertThat(sh("decant doctor" + config + "; test $? = 1"))
                 .doesNotContain("cluster = none")
-                .contains("nodes = 1");
+                .contains("BREAKS  nodes = 1");
         assertThat(sh("decant node go-on" + config)).contains("home-main-1 goes on");
 
         // A catalog that has lost its disks must not pass for a new one.

@@ -49,7 +49,7 @@ public abstract sealed class DecantException extends RuntimeException {
         }
     }
 
-    /** No server gave a final answer. It is safe to send the call again. */
+    /** No server gave a final answer. The call may yet take effect, and can be sent again. */
     public static final class Unanswered extends DecantException {
         private static final long serialVersionUID = 1L;
 

@@ -35,7 +35,7 @@ public final class Placements {
     }
 
     /**
-     * Adds a placement while the cluster runs, on a ring that the servers' configuration names.
+     * Adds a placement while the cluster runs, on a ring whose nodes the cluster already has.
      *
      * @param profile {@code hot} or {@code cold}
      */

@@ -2,6 +2,8 @@ package dev.decant.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.protocol.support.Bugs;
+import dev.decant.server.http.Authorizer;
 import dev.decant.server.json.Json;
 import dev.decant.wire.process.NettyLoop;
 import io.netty.bootstrap.ServerBootstrap;
@@ -36,13 +38,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * A node's {@code /healthz}, {@code /readyz} and {@code /metrics}. Anybody may ask, so it has a thread of its own, few
- * connections, and one answer for each. With TLS, only the node's own machine may do without it.
+ * connections, and one answer for each. Only the node's own machine may do without TLS, if that is on, and read
+ * the metrics without a token.
  */
 final class StatusPort implements AutoCloseable {
     private static final int MOST_CONNECTIONS = 128;
@@ -52,6 +56,8 @@ final class StatusPort implements AutoCloseable {
     private final NettyLoop thread = new NettyLoop(Clock.systemUTC());
     private final Supplier<CompletableFuture<String>> waitingFor;
     private final Supplier<String> metrics;
+    private final MetricsGate gate;
+    private final Semaphore checks = new Semaphore(MOST_CONNECTIONS);
     private final Optional<SslContext> tls;
     private final Predicate<Channel> isLocal;
     private final Set<Channel> oldestFirst = new LinkedHashSet<>();
@@ -61,10 +67,12 @@ final class StatusPort implements AutoCloseable {
     StatusPort(
             Supplier<CompletableFuture<String>> waitingFor,
             Supplier<String> metrics,
+            MetricsGate gate,
             Optional<SslContext> tls,
             Predicate<Channel> isLocal) {
         this.waitingFor = waitingFor;
         this.metrics = metrics;
+        this.gate = gate;
         this.tls = tls;
         this.isLocal = isLocal;
     }
@@ -133,13 +141,44 @@ final class StatusPort implements AutoCloseable {
         return switch (new QueryStringDecoder(request.uri()).rawPath()) {
             case "/healthz" -> askLoop().thenApply(why -> json(200, Map.of("status", "alive")));
             case "/readyz" -> askLoop().thenApply(why -> readiness(why, isLocal));
-            case "/metrics" ->
-                CompletableFuture.completedFuture(
-                        reply(200, PROMETHEUS_TEXT, metrics.get().getBytes(UTF_8)));
+            case "/metrics" -> isLocal ? CompletableFuture.completedFuture(scrape()) : scrapeForToken(request);
             default ->
                 CompletableFuture.completedFuture(
                         problem(404, "not-found", "a storage node has /healthz, /readyz and /metrics"));
         };
+    }
+
+    /** Checks run on the node's loop and outlast their connections, so they have a bound of their own. */
+    private CompletableFuture<FullHttpResponse> scrapeForToken(HttpRequest request) {
+        Optional<String> secret = Authorizer.secretIn(request);
+        if (secret.isEmpty()) {
+            return CompletableFuture.completedFuture(noToken());
+        }
+        if (!checks.tryAcquire()) {
+            return CompletableFuture.completedFuture(problem(429, "overloaded", "too many tokens are being checked"));
+        }
+        return gate.admits(secret.get())
+                .handleAsync(
+                        (isAdmitted, failure) -> {
+                            checks.release();
+                            if (failure != null) {
+                                Bugs.reportIfBug(failure);
+                                return problem(503, "unavailable", "the catalog cannot check the token");
+                            }
+                            return isAdmitted ? scrape() : noToken();
+                        },
+                        thread);
+    }
+
+    private FullHttpResponse scrape() {
+        return reply(200, PROMETHEUS_TEXT, metrics.get().getBytes(UTF_8));
+    }
+
+    private static FullHttpResponse noToken() {
+        FullHttpResponse refusal =
+                problem(401, "unauthorized", "send Authorization: Bearer TOKEN, of one without a prefix");
+        refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        return refusal;
     }
 
     /** Those who ask at once share one question. */

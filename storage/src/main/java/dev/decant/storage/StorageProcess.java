@@ -5,6 +5,7 @@ import dev.decant.os.FolderLock;
 import dev.decant.os.ShortSlices;
 import dev.decant.os.StopSignal;
 import dev.decant.protocol.support.Async;
+import dev.decant.server.access.Tokens;
 import dev.decant.storage.disk.Proofs;
 import dev.decant.storage.disk.RocksDisks;
 import dev.decant.storage.work.PacedWorkers;
@@ -24,6 +25,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.HashSet;
@@ -88,6 +90,7 @@ final class StorageProcess {
         status = new StatusPort(
                 () -> onLoop(this::waitingFor),
                 meters::scrape,
+                MetricsGate.of(new Tokens(loop, node.catalog(), new SecureRandom(), null), loop),
                 config.credentials().forAnyCaller(),
                 StatusPort::isLocal);
         StorageGauges.register(meters, () -> report, disks, workers, budget);

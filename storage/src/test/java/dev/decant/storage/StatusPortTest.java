@@ -3,6 +3,7 @@ package dev.decant.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.protocol.port.Unavailable;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -21,9 +22,13 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class StatusPortTest {
+    private static final MetricsGate GATE = secret -> secret.equals("unchecked")
+            ? CompletableFuture.failedFuture(new Unavailable("the catalog"))
+            : CompletableFuture.completedFuture(secret.equals("good"));
+
     private volatile CompletableFuture<String> waitingFor = CompletableFuture.completedFuture("");
-    private final StatusPort port =
-            new StatusPort(() -> waitingFor, () -> "decant_storage_ready 1\n", Optional.empty(), StatusPort::isLocal);
+    private final StatusPort port = new StatusPort(
+            () -> waitingFor, () -> "decant_storage_ready 1\n", GATE, Optional.empty(), StatusPort::isLocal);
     private final InetSocketAddress address = port.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .join();
 
@@ -70,11 +75,28 @@ class StatusPortTest {
         Optional<SslContext> tls =
                 Optional.of(SslContextBuilder.forServer(noKeys).build());
         for (boolean isLocal : List.of(true, false)) {
-            try (StatusPort secure = new StatusPort(() -> waitingFor, () -> "", tls, any -> isLocal)) {
+            try (StatusPort secure = new StatusPort(() -> waitingFor, () -> "", GATE, tls, any -> isLocal)) {
                 InetSocketAddress at = secure.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                         .join();
                 assertThat(ask(at, "GET /readyz HTTP/1.1").contains("HTTP")).isEqualTo(isLocal);
             }
+        }
+    }
+
+    @Test
+    void anotherMachineReadsTheMetricsOnlyWithAToken() throws IOException {
+        try (StatusPort far = new StatusPort(() -> waitingFor, () -> "figures", GATE, Optional.empty(), any -> false)) {
+            InetSocketAddress at = far.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .join();
+            String with = "GET /metrics HTTP/1.1\r\nAuthorization: Bearer ";
+
+            assertThat(ask(at, "GET /metrics HTTP/1.1")).startsWith("HTTP/1.1 401");
+            assertThat(ask(at, with + "bad")).startsWith("HTTP/1.1 401");
+            for (int i = 0; i < 150; i++) {
+                assertThat(ask(at, with + "unchecked")).startsWith("HTTP/1.1 503");
+            }
+            assertThat(ask(at, with + "good")).endsWith("figures");
+            assertThat(ask(at, "GET /readyz HTTP/1.1")).startsWith("HTTP/1.1 200");
         }
     }
 

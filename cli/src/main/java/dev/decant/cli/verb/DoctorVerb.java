@@ -2,6 +2,7 @@ package dev.decant.cli.verb;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.server.StoreAdmin;
 import dev.decant.server.StoreConfig;
 import dev.decant.store.format.Group;
@@ -9,6 +10,7 @@ import dev.decant.store.format.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,11 +19,16 @@ import picocli.CommandLine.Mixin;
         name = "doctor",
         description = {
             "Name what is unsafe in this configuration, and each storage node that is not ready.",
-            "It examines this site's nodes, so run it in each site. It fails only if it cannot reach them."
+            "It examines this site's nodes, so run it in each site. It fails if a setting breaks a promise."
         },
         footer = "%nExample:%n  decant doctor --config config.json")
-public final class DoctorVerb implements Runnable {
-    private record Finding(String where, String setting, String value, String advice) {}
+public final class DoctorVerb implements Callable<Integer> {
+    private enum Severity {
+        WARNS,
+        BREAKS
+    }
+
+    private record Finding(Severity severity, String where, String setting, String value, String advice) {}
 
     private record Result(boolean healthy, List<Finding> findings) {}
 
@@ -29,17 +36,19 @@ public final class DoctorVerb implements Runnable {
     private StorageOptions storage;
 
     @Override
-    public void run() {
+    public Integer call() {
         List<Finding> findings = storage.askStore(this::examine);
-        storage.terminal().show(new Result(true, findings), DoctorVerb::text);
+        boolean healthy = findings.stream().noneMatch(found -> found.severity() == Severity.BREAKS);
+        storage.terminal().show(new Result(healthy, findings), DoctorVerb::text);
+        return (healthy ? ExitCode.OK : ExitCode.FAILED).code();
     }
 
-    /** No setting of the store breaks a promise. What can be wrong is how it is laid out, and who answers. */
     private List<Finding> examine(StoreAdmin admin) {
         List<Finding> findings = new ArrayList<>();
         StoreConfig config = storage.store();
         if (config.cluster() == null) {
             findings.add(new Finding(
+                    Severity.WARNS,
                     "this file",
                     "cluster",
                     "none",
@@ -48,12 +57,17 @@ public final class DoctorVerb implements Runnable {
         }
         if (config.credentials().tls() == null) {
             findings.add(new Finding(
-                    "this file", "tls", "none", "Whoever can listen on the network can read and write every table"));
+                    Severity.WARNS,
+                    "this file",
+                    "tls",
+                    "none",
+                    "Whoever can listen on the network can read and write every table"));
         }
         List<StoreAdmin.NodeState> nodes = admin.nodes();
         for (StoreAdmin.NodeState it : nodes) {
             if (!it.waitingFor().isEmpty()) {
                 findings.add(new Finding(
+                        Severity.WARNS,
                         it.node().name(),
                         "state",
                         it.answered() ? "catching-up" : "down",
@@ -65,11 +79,13 @@ public final class DoctorVerb implements Runnable {
                 .collect(Collectors.groupingBy(NodeRef::ring, TreeMap::new, Collectors.counting()))
                 .forEach((ring, count) -> {
                     if (count < Group.FULL_SEATS) {
-                        findings.add(new Finding(
-                                "ring " + ring,
-                                "nodes",
-                                count.toString(),
-                                "One failure stops it in this site. Give it three nodes"));
+                        findings.add(
+                                new Finding(
+                                        Severity.BREAKS,
+                                        "ring " + ring,
+                                        "nodes",
+                                        count.toString(),
+                                        "One failure stops it in this site, and one lost disk can lose a write. Give it three nodes"));
                     }
                 });
         return findings;
@@ -77,9 +93,14 @@ public final class DoctorVerb implements Runnable {
 
     private static String text(Result result) {
         return result.findings().stream()
-                        .map(found -> "WARNS   %s = %s  (%s)%n        %s.%n"
-                                .formatted(found.setting(), found.value(), found.where(), found.advice()))
+                        .map(found -> "%-6s  %s = %s  (%s)%n        %s.%n"
+                                .formatted(
+                                        found.severity(),
+                                        found.setting(),
+                                        found.value(),
+                                        found.where(),
+                                        found.advice()))
                         .collect(joining())
-                + "Nothing here breaks a promise.";
+                + (result.healthy() ? "No setting here breaks a promise." : "This will do only for a trial.");
     }
 }

@@ -37,11 +37,15 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
 
     /** See {@link Tokens#check}. */
     CompletableFuture<Optional<Grant>> identify(HttpRequest head) {
+        return tokens.check(secretIn(head)
+                .orElseThrow(() -> new Problem(401, "token-missing", "send the header Authorization: Bearer TOKEN")));
+    }
+
+    public static Optional<String> secretIn(HttpRequest head) {
         String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        if (!header.stripTrailing().regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            throw new Problem(401, "token-missing", "send the header Authorization: Bearer TOKEN");
-        }
-        return tokens.check(header.substring(BEARER.length()).strip());
+        return header.stripTrailing().regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? Optional.of(header.substring(BEARER.length()).strip())
+                : Optional.empty();
     }
 
     /** Returns the path's table, if it has one, or null. */

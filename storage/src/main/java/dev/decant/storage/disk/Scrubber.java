@@ -20,6 +20,7 @@ import org.rocksdb.SstFileReaderIterator;
 final class Scrubber {
     private static final Duration SHORTEST_ROUND = Duration.ofSeconds(30);
     private static final Duration LONGEST_ROUND = Duration.ofDays(14);
+    private static final Duration ROUND_OF_A_TERABYTE = Duration.ofDays(3);
     private static final long SMALL_BYTES = 128 << 20;
     private static final long BYTES_OF_TWO_BLOCKS = 128 << 10;
     private static final Duration LONGEST_REST = Duration.ofHours(1);
@@ -32,6 +33,7 @@ final class Scrubber {
     private long dueNanos = System.nanoTime() + SHORTEST_ROUND.toNanos();
     private @Nullable String last;
     private volatile boolean isShortHanded;
+    private long nodeBytes;
     private long busyUntilNanos = System.nanoTime();
 
     Scrubber(Database database) {
@@ -42,14 +44,20 @@ final class Scrubber {
         this.isShortHanded = isShortHanded;
     }
 
-    /** One thread calls it, every second or so. */
-    void checkIfDue(long now, BooleanSupplier isHeld) {
+    /**
+     * One thread calls it, every second or so.
+     *
+     * @param nodeBytes what all of this node's replicas hold
+     */
+    void checkIfDue(long now, long nodeBytes, BooleanSupplier isHeld) {
+        this.nodeBytes = nodeBytes;
         if (isShortHanded) {
             busyUntilNanos = now + CATCHING_UP.toNanos();
         }
         if (now - dueNanos < 0
                 || (now - busyUntilNanos < 0
-                        && now - dueNanos < delay(bytes(), files().size()).toNanos())) {
+                        && now - dueNanos
+                                < delay(bytes(), nodeBytes, files().size()).toNanos())) {
             return;
         }
         // Several small files may be due in one second, but what a hold has put off is not made up for.
@@ -60,20 +68,27 @@ final class Scrubber {
     }
 
     /** A small replica, such as a catalog's, is cheap to read often. The round grows with the square of the size, so no replica reads over 5 MB a second. */
-    static Duration round(long bytes) {
+    static Duration round(long bytes, long nodeBytes) {
         double seconds = SHORTEST_ROUND.toSeconds() * Math.pow(Math.max(1, (double) bytes / SMALL_BYTES), 2);
+        return Duration.ofSeconds(
+                Math.min((long) seconds, longestRound(nodeBytes).toSeconds()));
+    }
+
+    /** That is about 4 MB a second for all large replicas of a node together. */
+    private static Duration longestRound(long nodeBytes) {
+        double seconds = ROUND_OF_A_TERABYTE.toSeconds() * Math.max(1, nodeBytes / 1e12);
         return Duration.ofSeconds(Math.min((long) seconds, LONGEST_ROUND.toSeconds()));
     }
 
     /** How long a check may wait for a neighbour. A small replica's costs little, and no round may outlast the longest. */
-    static Duration delay(long bytes, int files) {
-        Duration slack = LONGEST_ROUND.minus(round(bytes)).dividedBy(files + 1);
+    static Duration delay(long bytes, long nodeBytes, int files) {
+        Duration slack = longestRound(nodeBytes).minus(round(bytes, nodeBytes)).dividedBy(files + 1);
         return bytes <= SMALL_BYTES ? Duration.ZERO : Collections.min(List.of(LONGEST_DELAY, slack));
     }
 
     void checkNext() {
         List<String> files = files();
-        dueNanos += Math.min(LONGEST_REST.toNanos(), round(bytes()).toNanos() / (files.size() + 1));
+        dueNanos += Math.min(LONGEST_REST.toNanos(), round(bytes(), nodeBytes).toNanos() / (files.size() + 1));
         if (files.isEmpty()) {
             return;
         }

@@ -149,7 +149,8 @@ final class Upkeep implements AutoCloseable {
         forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld, isPatient));
         forEachDisk(disk -> disk.eraser().work(budget::isHeld));
         forEachDisk(disk -> disk.smallFiles().merge(budget::isHeld));
-        forEachDisk(disk -> disk.scrubber().checkIfDue(System.nanoTime(), budget::isHeld));
+        long nodeBytes = room.space().usedBytes();
+        forEachDisk(disk -> disk.scrubber().checkIfDue(System.nanoTime(), nodeBytes, budget::isHeld));
     }
 
     /** While tables move, much of what a compaction would write is about to be purged. */

@@ -475,9 +475,11 @@ class DamagedFilesTest {
 
     @Test
     void aRoundIsShortForASmallReplicaAndTwoWeeksForALargeOne() {
-        assertThat(Scrubber.round(100 << 20)).hasSeconds(30);
-        assertThat(Scrubber.round(1L << 30)).hasMinutes(32);
-        assertThat(Scrubber.round(500L << 30)).hasDays(14);
+        assertThat(Scrubber.round(100 << 20, 5L << 40)).hasSeconds(30);
+        assertThat(Scrubber.round(1L << 30, 5L << 40)).hasMinutes(32);
+        assertThat(Scrubber.round(500L << 30, 5L << 40)).hasDays(14);
+        assertThat(Scrubber.round(500L << 30, 500L << 30)).hasDays(3);
+        assertThat(Scrubber.round(500L << 30, 2_000_000_000_000L)).hasDays(6);
     }
 
     @Test
@@ -494,19 +496,19 @@ class DamagedFilesTest {
         long now = System.nanoTime();
 
         disk.setShortHanded(true);
-        disk.scrubber().checkIfDue(now + minute, () -> false);
+        disk.scrubber().checkIfDue(now + minute, 0, () -> false);
         disk.setShortHanded(false);
-        disk.scrubber().checkIfDue(now + minute + minute / 4, () -> false);
+        disk.scrubber().checkIfDue(now + minute + minute / 4, 0, () -> false);
 
-        assertThatThrownBy(() -> disk.scrubber().checkIfDue(now + 2 * minute, () -> false))
+        assertThatThrownBy(() -> disk.scrubber().checkIfDue(now + 2 * minute, 0, () -> false))
                 .isInstanceOf(DiskFailure.class);
     }
 
     @Test
     void noCheckWaitsLongForANeighbour() {
-        assertThat(Scrubber.delay(100 << 20, 4)).isZero();
-        assertThat(Scrubber.delay(1L << 30, 16)).hasMinutes(5);
-        assertThat(Scrubber.delay(500L << 30, 8000)).isZero();
+        assertThat(Scrubber.delay(100 << 20, 5L << 40, 4)).isZero();
+        assertThat(Scrubber.delay(1L << 30, 5L << 40, 16)).hasMinutes(5);
+        assertThat(Scrubber.delay(500L << 30, 5L << 40, 8000)).isZero();
     }
 
     /** The next files of that kind are links to a device that is always full. */

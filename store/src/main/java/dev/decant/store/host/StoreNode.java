@@ -1,5 +1,6 @@
 package dev.decant.store.host;
 
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
@@ -211,6 +212,10 @@ public final class StoreNode implements Network.Service {
 
     private boolean isNoteWhole() {
         return noted.filter(NodeNote::isWhole).isPresent();
+    }
+
+    public MetadataStore catalog() {
+        return store.metadata();
     }
 
     public boolean hasCluster() {
