@@ -137,16 +137,16 @@ class AssumptionsTest {
     }
 
     @Test
-    void aCollectedDeletionIsReadInATableThatWasMadeAfterARetirement() {
+    void aDeletionFromBeforeARetirementIsReadThoughItIsCollectedAfterIt() {
         String told = tell("""
                 deploy east,west
-                cut west
-                retire west
-                wait 1m
                 create hot/1
                 await table
                 put k 1
                 delete k
+                wait 1m
+                cut west
+                retire west
                 wait 1m
                 move cold/1 as collection collect 5s
                 await collection purged
@@ -155,7 +155,7 @@ class AssumptionsTest {
                 """);
 
         assertThat(told).contains("delete k\n  ok");
-        assumeFalse(told.contains("at-least 1s\n  not yet"), "expected to fail: a retirement counts for all tables");
+        assumeFalse(told.contains("at-least 1s\n  not yet"), "expected to fail: it looks like a write that was lost");
         assertThat(told).contains("at-least 1s\n  not found");
     }
 

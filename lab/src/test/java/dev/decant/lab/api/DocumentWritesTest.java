@@ -16,7 +16,12 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.LiveSet;
+import dev.decant.protocol.documents.LostWrites;
+import dev.decant.protocol.documents.NotYet;
+import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.Aside;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -24,6 +29,7 @@ import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.row.Amendments;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
@@ -39,9 +45,11 @@ import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Backend;
 import dev.decant.sim.store.CallOutcome;
+import dev.decant.store.format.Group;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -111,6 +119,61 @@ class DocumentWritesTest {
         world.await(Async.sleep(fast.machine(), Duration.ofSeconds(1)));
 
         assertThat(put(one, reservation)).isNotNull();
+    }
+
+    @Test
+    void reservedAndConditionalDeletionsAreReadThoughTheyWereCollectedAfterALoss() {
+        Key other = Key.of("other");
+        Version older = world.await(two.write(TABLE, other, DOCUMENT, null, () -> true));
+        recordALoss();
+        String reservation = world.await(reserve(one));
+        Version reserved = world.await(two.write(TABLE, KEY, null, reservation, () -> true));
+        assertThat(world.await(one.write(TABLE, KEY, null, reservation, () -> true)))
+                .isEqualTo(reserved);
+        Change deletion = new Change(Change.Kind.DELETE, Condition.PRESENT, new byte[0], Amendments.Deadline.NONE);
+        String conditional = world.await(two.rounds().write(TABLE, other, deletion, Optional.empty(), () -> true));
+        world.runFor(Duration.ofMinutes(1));
+        Order.Terms collecting = new Order.Terms(Duration.ZERO, false, 0, "", Optional.of(Duration.ofSeconds(5)));
+        MoveRequest move = new MoveRequest(Optional.empty(), Optional.of(2), collecting, Optional.empty());
+        world.await(fast.ask(role -> role.moves().start(TABLE, move, "test")));
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(atLeast(KEY, reserved.toString())).isEmpty();
+        assertThat(atLeast(other, conditional)).isEmpty();
+        assertThatThrownBy(() -> atLeast(Key.of("lost"), older.toString())).hasRootCauseInstanceOf(NotYet.class);
+    }
+
+    @Test
+    void reservationsKeepTheirFormatWhileAServerOfAnEarlierReleaseRuns() {
+        MetadataStore catalog = portsOf(fast).metadata();
+        byte[] heartbeat = world.await(catalog.read(ServerRegistry.PARTITION, "", 1))
+                .get(0)
+                .value();
+        world.await(catalog.write(
+                ServerRegistry.PARTITION, List.of(new MetadataRow("old@0123456789abcdef", 1, heartbeat))));
+        recordALoss();
+
+        assertThat(Base64.getUrlDecoder().decode(world.await(reserve(one)))).startsWith(1);
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(Base64.getUrlDecoder().decode(world.await(reserve(one)))).startsWith(2);
+    }
+
+    /** In the table's own group. */
+    private void recordALoss() {
+        long group = world.await(two.documents().views().hold(TABLE))
+                .view()
+                .live()
+                .get(0)
+                .runs()
+                .get(0)
+                .group();
+        world.await(new LostWrites(portsOf(fast).metadata()).recordIn(Group.nameOf(group), "east"));
+        world.runFor(Duration.ofSeconds(3));
+    }
+
+    private Optional<Row> atLeast(Key key, String version) {
+        return world.await(two.documents()
+                .getAtLeast(TABLE, key, DocumentVersion.parse(version).orElseThrow(), Duration.ZERO, () -> true));
     }
 
     @Test

@@ -55,7 +55,7 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                                 .anyMatch(it -> it.id().equals(shard.storage()) || !losses.isNeededFor(incarnation, it))
                         ? CompletableFuture.completedFuture(false)
                         : new LostWrites(replicas.store().metadata())
-                                .recordIn(Group.nameOf(shard.group()))
+                                .recordIn(Group.nameOf(shard.group()), settings.site())
                                 .thenCompose(recorded -> losses.accept(shard))
                                 .thenCompose(accepted -> whole.isEmpty() && mayOpen ? open(table, shard) : Async.done())
                                 .thenApply(done -> true));

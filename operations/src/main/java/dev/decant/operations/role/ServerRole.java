@@ -26,6 +26,7 @@ import dev.decant.operations.tables.TableCommands;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.documents.LossWatch;
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.ServerLease;
 import dev.decant.protocol.lease.ViewCache;
@@ -74,7 +75,7 @@ public final class ServerRole {
         sites = settings.siteRegistry();
         siteCommands = new SiteCommands(client, sites);
         routines.add(sites.routine(limits::serversSitePoll));
-        String run = HeartbeatTable.newRun(ports, settings.name());
+        String run = HeartbeatTable.newRun(ports, settings.name()) + LossWatch.TAKES_MARKS;
         BatchingDelay batchingDelay = new BatchingDelay(limits::serversBatchDelay);
         CatalogAccess catalogAccess = CatalogAccess.open(BatchingMetadataStore.over(ports, batchingDelay), limits, run);
         // A catalog of its own, so that a client's request never queues behind an operator's listing.
@@ -106,7 +107,8 @@ public final class ServerRole {
         reopener = new ShardReopener(replicas, settings, catalogAccess.catalog());
         repairs = new RepairRequests(
                 ports, settings, catalogAccess.catalog(), new AgreementBoard(ports, settings, client));
-        routines.addAll(List.of(usage.routine(), cache.routine()));
+        routines.addAll(
+                List.of(usage.routine(), cache.routine(), documents.losses().routine()));
 
         StorageSizer sizer = new StorageSizer(ports, limits, placements);
         plans = new PlanCommands(

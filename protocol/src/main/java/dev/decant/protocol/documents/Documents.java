@@ -62,6 +62,7 @@ public final class Documents {
     private final Catalog catalog;
     private final SiteRegistry sites;
     private final LeaseGuard guard;
+    private final LossWatch losses;
     private final WaitingRows waiting = new WaitingRows();
 
     public Documents(
@@ -76,6 +77,7 @@ public final class Documents {
         this.limits = limits;
         this.catalog = catalog;
         this.sites = sites;
+        this.losses = new LossWatch(ports, limits, sites);
         this.guard = new LeaseGuard(lease, cache, listener, limits, ports.events());
     }
 
@@ -111,22 +113,25 @@ public final class Documents {
                                         .thenCompose(found ->
                                                 found.filter(Row::isWritten).isPresent()
                                                         ? CompletableFuture.completedFuture(found)
-                                                        : collectedMarker(view, key, version))),
+                                                        : collectedMarker(table, view, key, version))),
                         version)
                 .within(wait, isWanted);
     }
 
     /**
      * Every site had all writes up to the floor before any marker was left out. So if such a write's key is absent, it was deleted, unless
-     * writes can have gone with lost disks or a retired site.
+     * it can have gone with lost disks or a retired site.
      */
-    private CompletableFuture<Optional<Row>> collectedMarker(TableView view, Key key, DocumentVersion version) {
+    private CompletableFuture<Optional<Row>> collectedMarker(
+            TableRef table, TableView view, Key key, DocumentVersion version) {
         Optional<Row> marker = view.markers().standIn(view.key(key), version.root());
-        return marker.isEmpty() || !sites.facts().retired().isEmpty()
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : new LostWrites(ports.metadata())
-                        .arePossible()
-                        .thenApply(mayBeLost -> marker.filter(it -> !mayBeLost));
+        return marker.isEmpty()
+                ? CompletableFuture.completedFuture(marker)
+                : losses.haveSpared(table.name(), view, version).thenApply(isSpared -> marker.filter(it -> isSpared));
+    }
+
+    public LossWatch losses() {
+        return losses;
     }
 
     public CompletableFuture<Version> put(TableRef table, Key key, byte[] document) {
@@ -191,10 +196,20 @@ public final class Documents {
 
     /** For rounds, under this server's lease. */
     public TableViews views() {
-        return table -> guard.hold(table).thenApply(held -> {
-            sites.requireNotRetired();
-            return held;
-        });
+        return new TableViews() {
+            @Override
+            public CompletableFuture<Held> hold(TableRef table) {
+                return guard.hold(table).thenApply(held -> {
+                    sites.requireNotRetired();
+                    return held;
+                });
+            }
+
+            @Override
+            public Version marked(Version turn) {
+                return losses.mark(turn);
+            }
+        };
     }
 
     public CompletableFuture<Version> delete(Reservation reservation, BooleanSupplier isWanted) {
@@ -331,8 +346,8 @@ public final class Documents {
             }
             long own = ports.loop().wallMicros();
             long time = Safeguard.MEDIAN_CLOCK.holds() ? LatestVersion.time(latest.clocks(), own) : own;
-            Version version = Version.ofWrite(
-                    Math.max(below + 1, time), ports.loop().random().nextLong());
+            Version version = losses.mark(Version.ofWrite(
+                    Math.max(below + 1, time), ports.loop().random().nextLong()));
             // Time alone will not take later writes above this one, which may fail and land after them.
             boolean needsClaim = !latest.clocks().isEmpty() && version.micros() - time > UNCLAIMED_LEAD_MICROS;
             return needsClaim && Safeguard.CLAIM_AHEAD.holds()

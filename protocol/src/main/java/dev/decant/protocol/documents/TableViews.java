@@ -3,6 +3,7 @@ package dev.decant.protocol.documents;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.row.Version;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,6 +15,11 @@ public interface TableViews {
 
     /** It fails as a request for a document of that table would. */
     CompletableFuture<Held> hold(TableRef table);
+
+    /** A new turn, with the mark of the losses that this process knows of. */
+    default Version marked(Version turn) {
+        return turn;
+    }
 
     /** For a process without a lease. No handshake begins before the site's catalog has the fact that it is about. */
     static TableViews byReading(Function<String, CompletableFuture<TableFacts>> load, String site) {

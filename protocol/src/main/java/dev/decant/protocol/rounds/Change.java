@@ -12,6 +12,7 @@ import dev.decant.protocol.row.Version;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -40,7 +41,13 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
      * @param floor the table's, which every new timestamp goes above
      * @param rootFloor what the root of an absent key goes just above
      */
-    record Moment(long micros, long floor, long rootFloor, int site, RandomGenerator random) {}
+    record Moment(
+            long micros,
+            long floor,
+            long rootFloor,
+            int site,
+            RandomGenerator random,
+            UnaryOperator<Version> marking) {}
 
     record Effect(Ruling.Kind kind, Optional<Row> row) {}
 
@@ -65,7 +72,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         DocumentVersion old = row.filter(Row::isWritten)
                 .map(Row::shownVersion)
                 .orElseGet(() -> DocumentVersion.of(new Version(now.rootFloor + 1, 0)));
-        Version turn = new Version(above(old.turn().micros(), now), now.random.nextLong() << 1);
+        Version turn = now.marking.apply(new Version(above(old.turn().micros(), now), now.random.nextLong() << 1));
         if (turn.micros() > Version.GREATEST_MICROS) {
             return new Effect(Ruling.Kind.NO_GREATER_VERSION, row);
         }

@@ -213,7 +213,8 @@ final class Round {
                 held.view().floor(),
                 Math.max(held.view().versionFloor(), switched),
                 site,
-                loop.random());
+                loop.random(),
+                setting.views::marked);
         row = Stream.concat(read.stream(), inherited.row().filter(it -> Safeguard.INHERIT_ROW.holds()).stream())
                 .reduce(Row::merge);
         rulings.values().removeIf(it -> it.request().epoch() <= closed);

@@ -73,6 +73,12 @@ public final class SiteRegistry {
                         site, List.of(site), rows.stream().map(SiteFact::of).toList()));
     }
 
+    /** The retired sites, with those that this reading shows. */
+    public CompletableFuture<List<String>> retiredBy(MetadataReads.Source catalog) {
+        return read(catalog, known.site())
+                .thenApply(read -> known.with(read.facts()).retired());
+    }
+
     public PeriodicTask routine(Supplier<Duration> period) {
         return new PeriodicTask(
                 ports, () -> loaded ? period.get() : limits.firstRetry(), () -> refresh(ports.metadata()::poll));

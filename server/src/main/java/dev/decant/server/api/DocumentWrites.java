@@ -35,14 +35,17 @@ import org.jspecify.annotations.Nullable;
  * with every try. It is signed, so no writer can choose a version, and no clock has a say in whether it is taken.
  *
  * <p>A reservation's text is {@code format (1) | incarnation (4) | timestamp (8) | epoch (3) | random (5) | signature (15)} in Base64.
+ * After a loss, the last three bytes of the version's tag take the place of the signature's first three.
  */
 public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts counts, ReservationSecrets secrets) {
     static final int CHARACTERS = 48;
 
     private static final byte FORMAT = 1;
 
+    private static final byte MARKED_FORMAT = 2;
+    private static final int BYTES = 36;
     private static final int FIELD_BYTES = 21;
-    private static final int SIGNATURE_BYTES = 15;
+    private static final int MARK_BYTES = 3;
     private static final int RANDOM_BITS = 40;
 
     private static final String HMAC = "HmacSHA256";
@@ -58,20 +61,22 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
     public CompletableFuture<String> sign(Reservation reservation) {
         return secrets.known().thenCombine(counts.epoch(), (known, epoch) -> {
             Version chosen = reservation.version();
-            Version dated =
-                    new Version(chosen.micros(), (epoch << RANDOM_BITS) | (chosen.tag() >>> (Long.SIZE - RANDOM_BITS)));
-            return sign(new Reservation(reservation.table(), reservation.key(), dated), known.get(0));
+            boolean isMarked = documents.losses().isMarking();
+            ByteBuffer text = ByteBuffer.allocate(BYTES)
+                    .put(isMarked ? MARKED_FORMAT : FORMAT)
+                    .putInt(reservation.table().incarnation().orElseThrow())
+                    .putLong(chosen.micros())
+                    .putLong((epoch << RANDOM_BITS) | (chosen.tag() >>> (Long.SIZE - RANDOM_BITS)));
+            if (isMarked) {
+                text.put((byte) (chosen.tag() >>> Short.SIZE)).putShort((short) chosen.tag());
+            }
+            text.put(signature(known.get(0), text.array(), reservation.table(), reservation.key()));
+            return Base64.getUrlEncoder().encodeToString(text.array());
         });
     }
 
-    private static String sign(Reservation reservation, byte[] secret) {
-        ByteBuffer text = ByteBuffer.allocate(FIELD_BYTES + SIGNATURE_BYTES)
-                .put(FORMAT)
-                .putInt(reservation.table().incarnation().orElseThrow())
-                .putLong(reservation.version().micros())
-                .putLong(reservation.version().tag());
-        text.put(signature(secret, text.array(), reservation.table(), reservation.key()));
-        return Base64.getUrlEncoder().encodeToString(text.array());
+    private static int markBytesOf(byte[] text) {
+        return text[0] == MARKED_FORMAT ? MARK_BYTES : 0;
     }
 
     /**
@@ -177,7 +182,8 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
                 .thenApply(known -> {
                     byte[] secret = signer(known, bytes, table, key).orElseThrow(DocumentWrites::notReserved);
                     ByteBuffer fields = ByteBuffer.wrap(bytes);
-                    if (fields.get() != FORMAT) {
+                    byte format = fields.get();
+                    if (format != FORMAT && format != MARKED_FORMAT) {
                         throw notReserved();
                     }
                     int incarnation = fields.getInt();
@@ -188,6 +194,7 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
                     long micros = fields.getLong();
                     long own = fields.getLong();
                     long tag = ByteBuffer.wrap(hmac(secret, bytes, request.terms(), request.text()))
+                            .put(Long.BYTES - MARK_BYTES, bytes, FIELD_BYTES, markBytesOf(bytes))
                             .getLong();
                     return new Opened(
                             new Reservation(TableRef.of(table.name(), incarnation), key, Version.ofWrite(micros, tag)),
@@ -198,7 +205,7 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
     private static byte[] bytesOf(String text) {
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);
-            if (text.length() == CHARACTERS && bytes.length == FIELD_BYTES + SIGNATURE_BYTES) {
+            if (text.length() == CHARACTERS && bytes.length == BYTES) {
                 return bytes;
             }
         } catch (IllegalArgumentException notBase64) {
@@ -208,7 +215,7 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
     }
 
     private static Optional<byte[]> signer(List<byte[]> secrets, byte[] text, TableRef table, Key key) {
-        byte[] given = Arrays.copyOfRange(text, FIELD_BYTES, text.length);
+        byte[] given = Arrays.copyOfRange(text, FIELD_BYTES + markBytesOf(text), text.length);
         return secrets.stream()
                 .filter(secret -> MessageDigest.isEqual(given, signature(secret, text, table, key)))
                 .findFirst();
@@ -217,7 +224,8 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
     /** No name begins with the byte of the format, so a tag, which clients see, is never part of a signature. */
     private static byte[] signature(byte[] secret, byte[] text, TableRef table, Key key) {
         byte[] name = (table.name() + "/" + key.text()).getBytes(UTF_8);
-        return Arrays.copyOf(hmac(secret, name, Arrays.copyOf(text, FIELD_BYTES)), SIGNATURE_BYTES);
+        int signed = FIELD_BYTES + markBytesOf(text);
+        return Arrays.copyOf(hmac(secret, name, Arrays.copyOf(text, signed)), BYTES - signed);
     }
 
     static byte[] hmac(byte[] secret, byte[]... parts) {

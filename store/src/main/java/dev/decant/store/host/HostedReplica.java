@@ -109,7 +109,7 @@ final class HostedReplica implements Roster {
 
     @Override
     public CompletableFuture<Void> recordLoss() {
-        return new LostWrites(store.metadata()).recordIn(Group.nameOf(group.id()));
+        return new LostWrites(store.metadata()).recordIn(Group.nameOf(group.id()), self.site());
     }
 
     @Override
