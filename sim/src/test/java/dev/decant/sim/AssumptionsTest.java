@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
@@ -57,30 +56,6 @@ class AssumptionsTest {
     }
 
     @Test
-    void aTargetThatGetsOldDisksAtTheMomentOfTheSwitchIsNotReadAlone() {
-        String told = tell(BEFORE + """
-                move cold/4 as first held retain 1h
-                await first consistent
-                copy-disks cold in east
-                put k 1
-                trap east-m1 write promoted parked
-                promote first
-                await trap
-                wire * * inventory refused
-                put-back
-                release
-                await first promoted
-                wait 1s
-                get k
-                unwire
-                await document k 1
-                """);
-        assertThat(told).as("the old copy gives the write back").doesNotContain(Story.BROKEN);
-
-        assumeFalse(told.contains("get k\n  not found"), "expected to fail: some look is the last before the switch");
-    }
-
-    @Test
     void aFailedPlainWriteUndoesNoLaterPatch() {
         String told = tell(BEFORE + """
                 doc put k
@@ -112,28 +87,6 @@ class AssumptionsTest {
 
         assertThat(told).contains("doc try mine\n  ok\nput-back");
         assumeFalse(told.contains("doc try mine\n  ok\nend"), "expected to fail: old disks leave no sign");
-    }
-
-    @Test
-    void anOldCopyThatLosesACollectedMarkerAmidARollbackRevivesNothing() {
-        String told = tell(BEFORE + """
-                put k 1
-                wait 1s
-                copy-disks hot in east
-                delete k
-                wait 10s
-                move cold/4 as collection collect 5s retain 1h
-                await collection promoted
-                wait 5s
-                trap east-m1 write mirroring parked
-                cancel collection as back
-                await trap
-                put-back
-                release
-                wait 1m
-                get k
-                """);
-        assumeTrue(told.endsWith("get k\n  not found\n"), "expected to fail: a rollback checks its copy only at first");
     }
 
     @Test

@@ -236,6 +236,27 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                         it.from(), shard, table, keeper, sieveOf(table, incarnation), site, false))));
     }
 
+    /** The same in this site, but it fails unless a quorum has carried. */
+    CompletableFuture<Void> carryFromQuorumOf(String table, TableIncarnation incarnation, Storage old, Storage keeper) {
+        return forEachRemainingShard(
+                old,
+                shard -> replicas.store()
+                        .quorums()
+                        .askAll(
+                                shard.group(),
+                                replicas.site(),
+                                holder -> replicas.marks()
+                                        .of(holder, shard)
+                                        .thenCompose(mark -> carryLate(
+                                                        holder,
+                                                        shard,
+                                                        table,
+                                                        keeper,
+                                                        sieveOf(table, incarnation),
+                                                        replicas.site())
+                                                .thenApply(carried -> mark))));
+    }
+
     /** For late carries and purges. */
     static Optional<Sieve> sieveOf(String table, TableIncarnation incarnation) {
         return Sieve.at(incarnation.markerFloor(), table, incarnation.number());

@@ -1,19 +1,39 @@
 package dev.decant.mover.groups;
 
 import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
+import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.quorum.QuorumRows;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Clients' reads and writes, at the quorum of each shard's group. */
-public record GroupRows(QuorumRows rows) implements RowStore {
+public record GroupRows(QuorumRows rows, Replicas replicas, Map<Owed, RowStore> proving) implements RowStore {
+    /** More than a week's moves. One that is dropped only costs a read. */
+    private static final int MOST_PROVING = 8192;
+
+    public GroupRows(StoreClient store) {
+        this(store.rows(), new Replicas(store), new LinkedHashMap<>(16, 0.75f, true));
+    }
+
+    @Override
+    public RowStore owing(Owed owed) {
+        if (proving.size() > MOST_PROVING) {
+            proving.remove(proving.keySet().iterator().next());
+        }
+        return proving.computeIfAbsent(
+                owed, first -> new GroupRows(rows.checkedBy(new ProvenReads(replicas, owed)), replicas, proving));
+    }
+
     @Override
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
         return rows.read(storage, key);

@@ -102,7 +102,7 @@ public final class GroupSteps implements StepWork {
                 .target()
                 .filter(it -> incarnation.markerFloor() != 0
                         && !task.order().rank().made(it)
-                        && !Copies.live(incarnation, settings.site()).contains(it))
+                        && !sources(incarnation).contains(it))
                 .map(new MarkedCopies(copies.replicas())::hasLostMarkers)
                 .orElseGet(() -> CompletableFuture.completedFuture(false));
     }
@@ -118,23 +118,28 @@ public final class GroupSteps implements StepWork {
     }
 
     @Override
-    public CompletableFuture<Void> requireServed(Storage target) {
+    public CompletableFuture<Void> requireServed(MoveTask task, Storage target) {
         return Copies.forEachShard(target, copies::requireFilled)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Async.cause(failure) instanceof Unavailable cause
                                 ? new Unavailable(
                                         "storage %s to serve, or else a rollback, as the old copy may be the last (%s)"
                                                 .formatted(target, cause.getMessage()))
-                                : failure));
+                                : failure))
+                .thenCompose(served -> requireMarkers(task, task.incarnation()));
     }
 
     @Override
     public CompletableFuture<Void> beforePromotion(MoveTask task) {
-        return beforeSwitch(task, task.incarnation());
+        return carryLast(task, task.incarnation());
     }
 
     @Override
     public CompletableFuture<Void> beforeSwitch(MoveTask task, TableIncarnation incarnation) {
+        return lost.switches().around(task.order(), () -> carryLast(task, incarnation));
+    }
+
+    private CompletableFuture<Void> carryLast(MoveTask task, TableIncarnation incarnation) {
         return Safeguard.SWITCH_CARRY.holds()
                 ? carryUnlessNeedless(
                         task,
@@ -186,9 +191,13 @@ public final class GroupSteps implements StepWork {
         }
         return isFilledHere(task, target)
                 .thenCompose(fills -> fills
-                        ? copies.fill(task, source.get(), target)
+                        ? requireMarkers(task, incarnation).thenCompose(kept -> copies.fill(task, source.get(), target))
                         : CompletableFuture.completedFuture(CopyTotals.NONE))
                 .thenCompose(tally -> carry(task, incarnation, moves).thenApply(carried -> tally));
+    }
+
+    private CompletableFuture<Void> requireMarkers(MoveTask task, TableIncarnation incarnation) {
+        return new MarkedCopies(copies.replicas()).requireMarkers(task.table(), incarnation);
     }
 
     private CompletableFuture<Boolean> isFilledHere(MoveTask task, Storage target) {
@@ -325,7 +334,7 @@ public final class GroupSteps implements StepWork {
                                                 .thenCompose(skips -> skips
                                                         ? gatherWhatIsLeft(task, incarnation)
                                                                 .thenApply(done -> false)
-                                                        : isLongRound(task, source, pacer)))
+                                                        : carryRound(task, incarnation, source, pacer)))
                                 .thenAccept(wereLong -> roundsLeft[0] = wereLong.contains(true) ? roundsLeft[0] : 0))
                 .exceptionallyCompose(failure -> {
                     lost.suspect(task.table(), sources);
@@ -369,6 +378,21 @@ public final class GroupSteps implements StepWork {
                         task.table(), incarnation, other, task.order().target().orElseThrow(), settings.site()));
     }
 
+    /** Says whether it was long. A rollback takes from a source that has lost collected markers only what a late carry would. */
+    private CompletableFuture<Boolean> carryRound(
+            MoveTask task, TableIncarnation incarnation, Storage source, Pacer pacer) {
+        Storage target = task.order().target().orElseThrow();
+        if (incarnation.markerFloor() == 0 || task.order().rank().made(target)) {
+            return isLongRound(task, source, pacer);
+        }
+        return new MarkedCopies(copies.replicas())
+                .hasLostMarkers(source)
+                .thenCompose(hasLost -> hasLost
+                        ? copies.carryFromQuorumOf(task.table(), incarnation, source, target)
+                                .thenApply(carried -> false)
+                        : isLongRound(task, source, pacer));
+    }
+
     private CompletableFuture<Boolean> isLongRound(MoveTask task, Storage source, Pacer pacer) {
         Storage target = task.order().target().orElseThrow();
         long[] began = {0};
@@ -408,8 +432,10 @@ public final class GroupSteps implements StepWork {
                 .filter(task.order()::retires)
                 .toList();
         // A lost shard can be filled again from these copies only until they are sealed.
-        return keeper.map(it ->
-                        retired.isEmpty() ? Async.done() : lost.restore(task.table(), incarnation, it, task::isWanted))
+        return keeper.map(it -> retired.isEmpty()
+                        ? Async.done()
+                        : lost.restore(task.table(), incarnation, it, task::isWanted)
+                                .thenCompose(restored -> requireMarkers(task, incarnation)))
                 .orElseGet(() -> copies.owners().recordEnd(owner))
                 .thenCompose(recorded -> Async.forEach(
                         retired,
@@ -422,6 +448,17 @@ public final class GroupSteps implements StepWork {
                                         Copies.sieveOf(task.table(), incarnation),
                                         task::isWanted))
                                 .thenRun(() -> ports.events()
-                                        .record(Event.STORAGE_PURGED, task.subject(), storage.toString()))));
+                                        .record(Event.STORAGE_PURGED, task.subject(), storage.toString()))))
+                .thenCompose(purged -> lost.switches()
+                        .end(
+                                incarnation,
+                                Stream.concat(
+                                                retired.stream(),
+                                                keeper
+                                                        .filter(it -> incarnation.everLive(settings.sites()).stream()
+                                                                .allMatch(other ->
+                                                                        other.equals(it) || retired.contains(other)))
+                                                        .stream())
+                                        .toList()));
     }
 }

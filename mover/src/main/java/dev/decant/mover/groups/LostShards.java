@@ -46,6 +46,7 @@ public final class LostShards {
     private final Settings settings;
     private final Catalog catalog;
     private final Copies copies;
+    private final Switches switches;
     private final Replicas replicas;
     private final PeriodicTask audits;
     private final Set<Long> suspects = new TreeSet<>();
@@ -55,13 +56,18 @@ public final class LostShards {
     /** The tables of which an audit has left something undone, and the groups that it was about. */
     private final Map<String, Set<Long>> unfinished = new TreeMap<>();
 
-    public LostShards(Ports ports, Settings settings, Catalog catalog, Copies copies) {
+    public LostShards(Ports ports, Settings settings, Catalog catalog, Copies copies, Switches switches) {
+        this.switches = switches;
         this.ports = ports;
         this.settings = settings;
         this.catalog = catalog;
         this.copies = copies;
         this.replicas = copies.replicas();
         this.audits = new PeriodicTask(ports, settings.limits()::lately, this::audit);
+    }
+
+    Switches switches() {
+        return switches;
     }
 
     public PeriodicTask routine() {
@@ -146,7 +152,9 @@ public final class LostShards {
                 // The disks may also be old ones, which lack what a retained copy had given them.
                 .thenCompose(restored -> doubted.isEmpty()
                         ? Async.done()
-                        : copies.carryFromOldCopies(table, incarnation, settings.site()))
+                        : CompletableFuture.allOf(
+                                switches.renew(table, incarnation),
+                                copies.carryFromOldCopies(table, incarnation, settings.site())))
                 .thenCompose(carried -> Async.map(doubted, new ReopenedShards(replicas, settings)::level));
     }
 

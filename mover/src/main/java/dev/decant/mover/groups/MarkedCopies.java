@@ -1,16 +1,21 @@
 package dev.decant.mover.groups;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.documents.LostWrites;
+import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
-import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.MetadataReads;
-import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
-import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.TakenBaseline;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,50 +23,98 @@ import java.util.concurrent.CompletableFuture;
  * before that, it has documents whose deletions no other copy can tell it of.
  */
 record MarkedCopies(Replicas replicas) {
-    private static final int PAGE_LINES = 128;
-
     /** @param collection the id of the collecting move's target */
     CompletableFuture<Void> record(Storage copy, String collection) {
-        StoreClient store = replicas.store();
         return Copies.forEachShard(
                 copy,
-                shard -> replicas.marks().ofFilled(replicas.site(), shard).thenCompose(quorum -> {
-                    LogVector had =
-                            quorum.stream().map(it -> it.body().vector()).reduce(LogVector.EMPTY, LogVector::raise);
-                    MetadataRow row = new MetadataRow(
-                            replicas.site() + " " + collection + " "
-                                    + shard.range().from(),
-                            1,
-                            Tagged.encode(new TakenBaseline(shard, had, List.of())));
-                    // What only one replica has may be lost with a single disk.
-                    return replicas.marks()
-                            .covering(shard, had, store.limits().callTimeout())
-                            .thenCompose(covered -> store.metadata().write(partitionOf(copy), List.of(row)));
-                }));
+                shard -> ShardProof.take(replicas, shard)
+                        .thenCompose(had -> write(new ShardProof(
+                                replicas.site() + " " + collection + " "
+                                        + shard.range().from(),
+                                1,
+                                had,
+                                false))));
+    }
+
+    /** @param copy its id */
+    CompletableFuture<List<ShardProof>> proofsOf(String copy, String site) {
+        return ShardProof.rowsUnder(site + " ", replicas.store().metadata(), partitionOf(copy))
+                .thenApply(rows -> rows.stream()
+                        .filter(it -> Safeguard.ROLLBACK_NEEDS_MARKERS.holds())
+                        .map(it -> ShardProof.of(it, false))
+                        .toList());
     }
 
     CompletableFuture<Boolean> hasLostMarkers(Storage copy) {
         boolean[] hasLost = {false};
-        return MetadataReads.all(replicas.store().metadata()::read, partitionOf(copy), PAGE_LINES)
-                .thenApply(rows -> rows.stream()
-                        .filter(it ->
-                                it.key().startsWith(replicas.site() + " ") && Safeguard.ROLLBACK_NEEDS_MARKERS.holds())
-                        .map(it -> Tagged.decode(TakenBaseline.class, it.value()))
-                        .toList())
+        return replicas.isGone(copy)
+                .thenCompose(isGone -> isGone
+                        ? CompletableFuture.completedFuture(List.<ShardProof>of())
+                        : proofsOf(copy.id(), replicas.site()))
                 .thenCompose(all -> Async.forEach(
-                        all,
-                        Copies.SHARDS_AT_ONCE,
-                        had -> replicas.marks()
-                                .ofFilled(replicas.site(), had.shard())
-                                .thenAccept(quorum -> hasLost[0] |= quorum.stream()
-                                        .noneMatch(it -> it.body()
-                                                .whole()
-                                                .of(copy.id(), had.shard().range())
-                                                .covers(had.vector())))))
+                        all, Copies.SHARDS_AT_ONCE, it -> it.isMet(replicas).thenAccept(isMet -> hasLost[0] |= !isMet)))
                 .thenApply(asked -> hasLost[0]);
     }
 
-    private static MetadataPartition partitionOf(Storage copy) {
-        return MetadataPartition.inGroup("marked", copy.id());
+    /** For the copy that clients depend on. Only an operator can accept that its deleted documents return. */
+    CompletableFuture<Void> requireMarkers(String table, TableIncarnation incarnation) {
+        return incarnation
+                .lastSwitchIn(replicas.site())
+                .filter(it -> incarnation.markerFloor() != 0
+                        && incarnation.owedIn(replicas.site()).isPresent())
+                .map(copy -> hasLostMarkers(copy).thenAccept(hasLost -> {
+                    if (hasLost) {
+                        replicas.store()
+                                .events()
+                                .record(Event.SHARD_LOST, table, "collected deletions of storage " + copy);
+                        throw new Unavailable("disks on which storage " + copy
+                                + " has the deletions that were collected since, or else a"
+                                + " rollback to a later copy, or `decant repair reopen " + table
+                                + "`, by which those documents return");
+                    }
+                }))
+                .orElseGet(Async::done);
+    }
+
+    /** An operator's word that the copy is to serve that site without them. Gives the share of the table that it was needed for. */
+    CompletableFuture<Double> giveUp(Storage copy, String site) {
+        Set<Shard> lost = new TreeSet<>();
+        return proofsOf(copy.id(), site)
+                .thenCompose(all -> Async.forEach(
+                        all,
+                        Copies.SHARDS_AT_ONCE,
+                        proof -> replicas.marks()
+                                .ofUnsealed(site, proof.shard())
+                                .thenCompose(quorum -> {
+                                    if (proof.isMetBy(quorum)
+                                            || !quorum.stream()
+                                                    .allMatch(it -> it.body().isFilled())) {
+                                        return Async.done();
+                                    }
+                                    lost.add(proof.shard());
+                                    return new LostWrites(replicas.store().metadata())
+                                            .recordIn(Group.nameOf(proof.shard().group()))
+                                            .thenCompose(recorded -> write(proof.replacedBy(
+                                                    new TakenBaseline(proof.shard(), LogVector.EMPTY, List.of()))));
+                                })))
+                .thenApply(all ->
+                        lost.stream().mapToDouble(it -> it.range().fraction()).sum());
+    }
+
+    /** Of the collections up to that order. */
+    CompletableFuture<Void> erase(Storage copy, OrderRank upTo) {
+        String prefix = replicas.site() + " ";
+        String last = upTo.newStorage(copy.placement(), 1).id();
+        return replicas.store()
+                .metadata()
+                .erase(partitionOf(copy.id()), prefix, prefix + last + "~", Integer.MAX_VALUE);
+    }
+
+    private CompletableFuture<Void> write(ShardProof proof) {
+        return replicas.store().metadata().write(partitionOf(proof.shard().storage()), List.of(proof.toRow()));
+    }
+
+    private static MetadataPartition partitionOf(String copy) {
+        return MetadataPartition.inGroup("marked", copy);
     }
 }

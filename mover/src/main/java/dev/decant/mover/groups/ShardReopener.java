@@ -27,7 +27,10 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                     }
                     // A deleted table of the name counts too: its lost shard would hold up every repair. So does a
                     // creation that is not promoted yet, which may wait for a site that cannot join without it.
-                    return Async.map(LostShards.readable(facts), incarnation -> reopen(table, incarnation));
+                    return Async.map(
+                            LostShards.readable(facts),
+                            incarnation ->
+                                    reopen(table, incarnation).thenCombine(giveUpMarkers(incarnation), Math::max));
                 })
                 .thenApply(shares -> shares.stream().mapToDouble(it -> it).sum());
     }
@@ -43,6 +46,20 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                                                     isGivenUp ? shard.range().fraction() : 0))
                             .thenApply(all -> share[0]);
                 }))
+                .thenApply(shares -> shares.stream().reduce(0.0, Math::max));
+    }
+
+    private CompletableFuture<Double> giveUpMarkers(TableIncarnation incarnation) {
+        CompletableFuture<Double> none = CompletableFuture.completedFuture(0.0);
+        return Async.map(
+                        settings.sites(),
+                        site -> incarnation
+                                .lastSwitchIn(site)
+                                .filter(it -> incarnation.markerFloor() != 0)
+                                .map(copy -> replicas.isGone(copy)
+                                        .thenCompose(isGone ->
+                                                isGone ? none : new MarkedCopies(replicas).giveUp(copy, site)))
+                                .orElse(none))
                 .thenApply(shares -> shares.stream().reduce(0.0, Math::max));
     }
 

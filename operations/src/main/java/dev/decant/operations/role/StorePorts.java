@@ -15,7 +15,7 @@ public final class StorePorts {
         return new Ports(
                 store.loop(),
                 store.metadata(),
-                new GroupRows(store.rows()),
+                new GroupRows(store),
                 new GroupCapacity(store, new Seatings(store)::of),
                 wakeup,
                 store.events());

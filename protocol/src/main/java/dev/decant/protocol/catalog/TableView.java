@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
 import java.util.List;
@@ -12,11 +13,17 @@ import java.util.Optional;
  * @param live the primary first; empty while the table has no primary
  * @param versionFloor see {@link Order}
  */
-public record TableView(int incarnation, List<Storage> live, long versionFloor, MarkerFloors markers) {
+public record TableView(
+        int incarnation, List<Storage> live, long versionFloor, MarkerFloors markers, Optional<Owed> owed) {
     public static final TableView NONE = new TableView(0, List.of(), 0);
 
     public TableView(int incarnation, List<Storage> live, long versionFloor) {
-        this(incarnation, live, versionFloor, MarkerFloors.NONE);
+        this(incarnation, live, versionFloor, MarkerFloors.NONE, Optional.empty());
+    }
+
+    /** For a retired site, which has no mover to make up for a loss, and is exported as it is. */
+    public TableView owingNothing() {
+        return new TableView(incarnation, live, versionFloor, markers, Optional.empty());
     }
 
     /** What every new timestamp goes above. */

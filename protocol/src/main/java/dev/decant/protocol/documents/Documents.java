@@ -490,6 +490,6 @@ public final class Documents {
     }
 
     private LiveSet live(TableView view) {
-        return new LiveSet(ports, view, waiting);
+        return new LiveSet(ports, sites.isRetiredHere() ? view.owingNothing() : view, waiting);
     }
 }

@@ -5,6 +5,7 @@ import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
@@ -27,20 +28,27 @@ public final class LiveSet {
     private static final int READS_AT_ONCE = 16;
 
     private final Ports ports;
+    private final RowStore store;
     private final List<Storage> storages;
     private final long collected;
     private final WaitingRows waiting;
 
     public LiveSet(Ports ports, TableView view, WaitingRows waiting) {
-        this(ports, view.live(), view.markers().collected(), waiting);
+        this(
+                ports,
+                view.owed().map(ports.rows()::owing).orElse(ports.rows()),
+                view.live(),
+                view.markers().collected(),
+                waiting);
     }
 
     /** Of a table that has never collected its markers. */
     public LiveSet(Ports ports, List<Storage> storages) {
-        this(ports, storages, 0, new WaitingRows());
+        this(ports, ports.rows(), storages, 0, new WaitingRows());
     }
 
-    private LiveSet(Ports ports, List<Storage> storages, long collected, WaitingRows waiting) {
+    private LiveSet(Ports ports, RowStore store, List<Storage> storages, long collected, WaitingRows waiting) {
+        this.store = store;
         this.waiting = waiting;
         this.ports = ports;
         this.storages = storages;
@@ -50,9 +58,9 @@ public final class LiveSet {
     /** For a write to go above. The clocks are the primary's. */
     public CompletableFuture<LatestVersion> latest(Key key) {
         if (storages.size() == 1) {
-            return ports.rows().latest(storages.get(0), key);
+            return store.latest(storages.get(0), key);
         }
-        return Async.map(asked(), storage -> ports.rows().latest(storage, key))
+        return Async.map(asked(), storage -> store.latest(storage, key))
                 .thenApply(all -> new LatestVersion(
                         all.stream().mapToLong(LatestVersion::micros).max().orElseThrow(),
                         all.get(0).clocks()));
@@ -61,7 +69,7 @@ public final class LiveSet {
     /** It may be damaged, or on one storage only: it is not shown to anybody. */
     CompletableFuture<Optional<Row>> newest(Key key) {
         if (storages.size() == 1) {
-            return ports.rows().read(storages.get(0), key);
+            return store.read(storages.get(0), key);
         }
         return readEach(key)
                 .thenApply(found -> found.stream().flatMap(List::stream).reduce(Row::merge));
@@ -77,38 +85,37 @@ public final class LiveSet {
     }
 
     private CompletableFuture<List<List<Row>>> readEach(Key key) {
-        return waiting.readEach(asked(), storage -> ports.rows().read(storage, key));
+        return waiting.readEach(asked(), storage -> store.read(storage, key));
     }
 
     /** The storages share one order, so their pages merge up to where the shortest ends. */
     public CompletableFuture<KeyPage> scan(KeySpan span, int limit) {
         if (storages.size() == 1) {
-            return ports.rows().scan(storages.get(0), span, limit).thenApply(page -> {
+            return store.scan(storages.get(0), span, limit).thenApply(page -> {
                 page.rows().forEach(row -> CorruptRow.check(storages.get(0), row));
                 return page;
             });
         }
-        return Async.map(asked(), storage -> ports.rows().scan(storage, span, limit))
-                .thenCompose(pages -> {
-                    KeySpan shared = span.before(
-                            pages.stream().map(KeyPage::end).min(span.order()).orElseThrow());
-                    return reconcile(pages.stream()
-                                    .map(page -> page.rows().stream()
-                                            .filter(row -> shared.contains(row.key()))
-                                            .sorted(Comparator.comparing(Row::key))
-                                            .toList())
+        return Async.map(asked(), storage -> store.scan(storage, span, limit)).thenCompose(pages -> {
+            KeySpan shared = span.before(
+                    pages.stream().map(KeyPage::end).min(span.order()).orElseThrow());
+            return reconcile(pages.stream()
+                            .map(page -> page.rows().stream()
+                                    .filter(row -> shared.contains(row.key()))
+                                    .sorted(Comparator.comparing(Row::key))
                                     .toList())
-                            .thenApply(rows -> new KeyPage(
-                                    rows.stream()
-                                            .sorted(Comparator.comparing(Row::key, span.order()))
-                                            .toList(),
-                                    shared.end()));
-                });
+                            .toList())
+                    .thenApply(rows -> new KeyPage(
+                            rows.stream()
+                                    .sorted(Comparator.comparing(Row::key, span.order()))
+                                    .toList(),
+                            shared.end()));
+        });
     }
 
     /** See {@link dev.decant.protocol.port.RowStore#readAll}. */
     CompletableFuture<Optional<List<Row>>> readAll(List<Key> keys, long mostBytes) {
-        return Async.map(asked(), storage -> ports.rows().readAll(storage, keys, mostBytes))
+        return Async.map(asked(), storage -> store.readAll(storage, keys, mostBytes))
                 .thenCompose(found -> found.contains(Optional.empty())
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : reconcile(found.stream().map(Optional::orElseThrow).toList())
@@ -117,14 +124,14 @@ public final class LiveSet {
 
     /** See {@link dev.decant.protocol.port.RowStore#requireMerging}. */
     public CompletableFuture<?> requireMerging() {
-        return Async.map(storages, ports.rows()::requireMerging);
+        return Async.map(storages, store::requireMerging);
     }
 
     public CompletableFuture<?> write(Row row) {
         if (storages.size() == 1 || !Safeguard.WRITE_BOTH.holds()) {
-            return ports.rows().write(storages.get(0), List.of(row));
+            return store.write(storages.get(0), List.of(row));
         }
-        return Async.map(storages, storage -> ports.rows().write(storage, List.of(row)));
+        return Async.map(storages, storage -> store.write(storage, List.of(row)));
     }
 
     /**
@@ -150,8 +157,7 @@ public final class LiveSet {
                     });
                 })
                 .thenCompose(sorted -> Async.map(
-                        news.isEmpty() ? List.<Storage>of() : storages,
-                        storage -> ports.rows().write(storage, news)))
+                        news.isEmpty() ? List.<Storage>of() : storages, storage -> store.write(storage, news)))
                 .thenApply(
                         written -> Stream.concat(kept.stream(), news.stream()).toList());
     }
@@ -180,7 +186,7 @@ public final class LiveSet {
             List<Row> lacking = withoutCollected(Row.lackingIn(found.get(i), rows), found.get(i));
             if (!lacking.isEmpty()) {
                 ports.events().record(Event.READ_REPAIRED, "", lacking.size() + " rows into " + storages.get(i));
-                repairs.add(ports.rows().write(storages.get(i), lacking));
+                repairs.add(store.write(storages.get(i), lacking));
             }
         }
         return Async.map(repairs, repair -> repair).thenApply(repaired -> rows);

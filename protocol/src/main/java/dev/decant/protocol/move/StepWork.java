@@ -12,14 +12,14 @@ public interface StepWork {
     /** This site's part of the step, after its handshake. The result goes into the confirmation. */
     CompletableFuture<CopyTotals> perform(MoveTask task, Step step, TableIncarnation incarnation);
 
-    /** After the work of CREATED: whether the target has lost deletion markers that the primary has collected, and so cannot give back. */
+    /** After the work of each step before the promotion: whether the target has lost deletion markers that the primary has collected, and so cannot give back. */
     CompletableFuture<Boolean> hasLostMarkers(MoveTask task, TableIncarnation incarnation);
 
     /** Fails unless the target has just answered in every site. */
     CompletableFuture<Void> answeredLately(Storage target);
 
     /** Fails unless the replicas that this site uses serve every shard of the target. */
-    CompletableFuture<Void> requireServed(Storage target);
+    CompletableFuture<Void> requireServed(MoveTask task, Storage target);
 
     /** A held move may have waited for days, and a promotion can be cancelled only while its target answers. */
     CompletableFuture<Void> beforePromotion(MoveTask task);

@@ -25,6 +25,11 @@ public interface RowStore {
     /** Done when a quorum of this site has every row on disk. The rows may lie in any shards. Not atomic. */
     CompletableFuture<Void> write(Storage storage, List<Row> rows);
 
+    /** The same store, whose reads fail at a quorum that cannot show that it has this. */
+    default RowStore owing(Owed owed) {
+        return this;
+    }
+
     /** Refuses while the storage is also on a store that cannot merge the rows of conditional writes, patches and deadlines. */
     default CompletableFuture<Void> requireMerging(Storage storage) {
         return CompletableFuture.completedFuture(null);

@@ -4,6 +4,7 @@ import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.port.Unavailable;
@@ -81,6 +82,21 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     @Override
     public CompletableFuture<List<MetadataRow>> settle(MetadataPartition partition, String from, int limit) {
         return play(Verb.SETTLE, partition.name(), () -> real.metadata().settle(partition, from, limit));
+    }
+
+    @Override
+    public RowStore owing(Owed owed) {
+        return new WatchedPorts(
+                store,
+                machine,
+                endpoint,
+                new Ports(
+                        real.loop(),
+                        real.metadata(),
+                        real.rows().owing(owed),
+                        real.capacity(),
+                        real.wakeup(),
+                        real.events()));
     }
 
     @Override

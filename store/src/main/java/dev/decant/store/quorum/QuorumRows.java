@@ -46,18 +46,34 @@ public final class QuorumRows {
     private final Quorums quorums;
     private final StoreLimits limits;
     private final LargeReads largeReads;
+    private final QuorumCheck check;
     private final SharedTrips<Key, Optional<Row>> reads;
     private final SharedTrips<Key, LatestVersion> versionReads;
     private final SharedTrips<Row, Void> writes;
 
     public QuorumRows(ProtocolLoop loop, Quorums quorums, StoreLimits limits) {
-        this.largeReads = new LargeReads(loop, limits);
+        this(loop, quorums, limits, new LargeReads(loop, limits), QuorumCheck.NONE);
+    }
+
+    private QuorumRows(
+            ProtocolLoop loop, Quorums quorums, StoreLimits limits, LargeReads largeReads, QuorumCheck check) {
+        this.largeReads = largeReads;
+        this.check = check;
         this.loop = loop;
         this.quorums = quorums;
         this.limits = limits;
         this.reads = new SharedTrips<>(loop, Math.min(limits.keysAtOnce(), SHARED_ITEMS), this::readEach);
         this.versionReads = new SharedTrips<>(loop, Math.min(limits.keysAtOnce(), SHARED_ITEMS), this::latestOfEach);
         this.writes = new SharedTrips<>(loop, SHARED_ITEMS, this::writeEach);
+    }
+
+    public QuorumRows checkedBy(QuorumCheck other) {
+        return new QuorumRows(loop, quorums, limits, largeReads, other);
+    }
+
+    private <Q extends Record> CompletableFuture<List<Answer<Found>>> askFew(
+            Shard shard, long affinity, Call<Q, Found> call, Q request, Q brief) {
+        return check.around(shard, () -> quorums.askFew(shard.group(), affinity, call, request, brief));
     }
 
     public CompletableFuture<Optional<Row>> read(Storage storage, Key key) {
@@ -110,8 +126,8 @@ public final class QuorumRows {
     }
 
     private CompletableFuture<List<Answer<Found>>> ask(Shard shard, List<Key> keys, int mostRowBytes) {
-        return quorums.askFew(
-                shard.group(),
+        return askFew(
+                shard,
                 keys.get(0).hash(),
                 ReplicaCalls.READ,
                 new ReplicaCalls.Read(shard, keys, false, mostRowBytes),
@@ -125,9 +141,8 @@ public final class QuorumRows {
 
     private Function<Key, CompletableFuture<LatestVersion>> latestOfEach(Shard shard, List<Key> keys) {
         ReplicaCalls.Read read = new ReplicaCalls.Read(shard, inOrder(keys), true);
-        CompletableFuture<FoundByKey> found = quorums.askFew(
-                        shard.group(), keys.get(0).hash(), ReplicaCalls.READ, read, read)
-                .thenApply(FoundByKey::new);
+        CompletableFuture<FoundByKey> found =
+                askFew(shard, keys.get(0).hash(), ReplicaCalls.READ, read, read).thenApply(FoundByKey::new);
         return key -> found.thenCompose(all -> all.reaches(key)
                 ? CompletableFuture.completedFuture(all.latest(key))
                 : latestOfEach(shard, List.of(key)).apply(key));
@@ -195,8 +210,8 @@ public final class QuorumRows {
         if (span.descending() && !own.equals(span)) {
             throw new IllegalArgumentException("not within one shard: " + span);
         }
-        return quorums.askFew(
-                        shard.group(),
+        return askFew(
+                        shard,
                         span.from().hash(),
                         ReplicaCalls.SCAN,
                         new ReplicaCalls.Scan(shard, own, limit, false),
@@ -220,8 +235,8 @@ public final class QuorumRows {
                     List<Key> asked = keys.subList(answered[0], keys.size()).stream()
                             .takeWhile(key -> shard.range().contains(key.hash()))
                             .toList();
-                    return quorums.askFew(
-                                    shard.group(),
+                    return askFew(
+                                    shard,
                                     hash,
                                     ReplicaCalls.READ,
                                     new ReplicaCalls.Read(shard, asked, false),

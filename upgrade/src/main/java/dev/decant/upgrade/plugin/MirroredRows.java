@@ -1,5 +1,6 @@
 package dev.decant.upgrade.plugin;
 
+import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.port.LatestVersion;
@@ -91,7 +92,10 @@ final class MirroredRows implements RowStore {
     }
 
     @Override
-    public CompletableFuture<Void> requireMerging(Storage storage) {
+public RowStore owing(Owed owed) { return isDone.getAsBoolean() ? own.rows().owing(owed) : this; }
+
+@Override
+public CompletableFuture<Void> requireMerging(Storage storage) {
         return route(
                 storage,
                 Async::done,

@@ -34,8 +34,8 @@ record StepsAfterCopy(StepWork work, Function<TableIncarnation, CompletableFutur
     }
 
     @Override
-    public CompletableFuture<Void> requireServed(Storage target) {
-        return work.requireServed(target);
+    public CompletableFuture<Void> requireServed(MoveTask task, Storage target) {
+        return work.requireServed(task, target);
     }
 
     @Override
