@@ -28,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -40,8 +41,6 @@ import java.util.stream.Stream;
 final class BatchDriver {
     private static final int WATCHED_CLOSELY = 32;
     private static final int LEAST_QUEUE = 64;
-    /** A small move that has been queued for this long may be waiting for a slow node, which the next ones need not. */
-    private static final Duration PASSED_OVER_AFTER = Duration.ofSeconds(45);
 
     /** A promoted item, and when to see whether it has been purged. */
     private record Retained(BatchItem item, long dueNanos) {}
@@ -53,6 +52,8 @@ final class BatchDriver {
     private final Header header;
     private final Turn turn;
     private final BatchProgress batchProgress;
+    private final BatchWindow ofSmall;
+    private final BatchWindow ofLarge;
 
     /** By table, as stored: it changes only after the metadata store has. */
     private final Map<String, BatchItem> items = new LinkedHashMap<>();
@@ -66,6 +67,7 @@ final class BatchDriver {
 
     private DesiredState obeyed;
     private long reports;
+    private long rounds;
 
     /** How many small moves the last round ordered. */
     private int lastOrdered = Integer.MAX_VALUE / 2;
@@ -88,6 +90,8 @@ final class BatchDriver {
         this.header = batch.header();
         this.turn = turn;
         this.batchProgress = new BatchProgress(ports.loop());
+        this.ofSmall = new BatchWindow(ports.loop());
+        this.ofLarge = new BatchWindow(ports.loop());
         this.obeyed = batch.progress().obeyed();
         stored.stream().sorted(comparingInt(item -> item.move().line())).forEach(item -> items.put(item.table(), item));
         in(Stage.PROMOTED).forEach(item -> lookAgain(item, Duration.ZERO));
@@ -118,7 +122,7 @@ final class BatchDriver {
         DesiredState desired = batch.desired();
         return settleDoubts()
                 .thenCompose(looked -> desired.isCancel() ? cancelThoseWaiting() : Async.done())
-                .thenCompose(stored -> attend(in(Stage.MOVING), desired))
+                .thenCompose(stored -> attend(due(desired), desired))
                 .thenCompose(attended -> desired.isPause() || desired.isCancel() ? Async.done() : fillWindows(desired))
                 .thenCompose(filled -> lookForPurges())
                 .thenCompose(looked -> report(batch));
@@ -176,8 +180,10 @@ final class BatchDriver {
     }
 
     private List<BatchItem> next(boolean large, int window, int queue) {
-        List<BatchItem> moving =
-                in(Stage.MOVING).stream().filter(item -> isLarge(item) == large).toList();
+        (large ? ofLarge : ofSmall).passOverIfStill();
+        List<BatchItem> moving = in(Stage.MOVING).stream()
+                .filter(item -> isLarge(item) == large && !isPassedOver(item))
+                .toList();
         long queued = moving.stream().filter(this::isQueued).count();
         return move(
                 in(Stage.WAITING).stream()
@@ -192,11 +198,13 @@ final class BatchDriver {
     private Set<String> watchedClosely() {
         List<BatchItem> moving = in(Stage.MOVING);
         return Stream.concat(
-                        moving.stream().limit(WATCHED_CLOSELY), moving.stream().filter(this::isLarge))
+                        moving.stream().limit(WATCHED_CLOSELY),
+                        moving.stream().filter(item -> isLarge(item) && !(isPassedOver(item) && isQueued(item))))
                 .map(item -> item.table())
                 .collect(Collectors.toSet());
     }
 
+    /** A small move that has been queued for long may be waiting for a slow node, which the next ones need not. */
     private boolean isQueued(BatchItem item) {
         MoveStatus seen = lastSeen.get(item.table());
         long now = ports.loop().nanos();
@@ -204,7 +212,28 @@ final class BatchDriver {
                 || (seen.step() == Step.QUEUED
                         && (isLarge(item)
                                 || now - queuedSince.computeIfAbsent(item.table(), first -> now)
-                                        < PASSED_OVER_AFTER.toNanos()));
+                                        < BatchWindow.PASSED_OVER_AFTER.toNanos()));
+    }
+
+    /** Those that are passed over take turns, a window's worth in each round, unless all have to hear a wish. */
+    private List<BatchItem> due(DesiredState desired) {
+        List<BatchItem> moving = in(Stage.MOVING);
+        long turns = desired.equals(obeyed) && !desired.isCancel()
+                ? 1 + moving.stream().filter(this::isPassedOver).count() / limits.batchWindow()
+                : 1;
+        long now = rounds++;
+        return IntStream.range(0, moving.size())
+                .filter(i -> (i + now) % turns == 0 || !isPassedOver(moving.get(i)))
+                .mapToObj(moving::get)
+                .toList();
+    }
+
+    private boolean isPassedOver(BatchItem item) {
+        return windowOf(item).isPassedOver(item.table());
+    }
+
+    private BatchWindow windowOf(BatchItem item) {
+        return isLarge(item) ? ofLarge : ofSmall;
     }
 
     private boolean isLarge(BatchItem item) {
@@ -223,8 +252,10 @@ final class BatchDriver {
                                 .thenAccept(seen::add)
                                 .exceptionally(this::tolerate))
                 .thenCompose(attended -> {
-                    seen.forEach(it ->
-                            it.move().ifPresent(move -> lastSeen.put(it.item().table(), move)));
+                    seen.forEach(it -> it.move().ifPresent(move -> {
+                        lastSeen.put(it.item().table(), move);
+                        windowOf(it.item()).saw(move);
+                    }));
                     obeyed = seen.size() == in(Stage.MOVING).size() ? desired : obeyed;
                     return store(seen.stream()
                             .map(BatchItemExecutor.Seen::item)
@@ -282,6 +313,7 @@ final class BatchDriver {
                     items.put(item.table(), item);
                     lastSeen.remove(item.table());
                     queuedSince.remove(item.table());
+                    windowOf(item).forget(item.table());
                     doubted.remove(item.table());
                     if (item.stage() == Stage.PROMOTED) {
                         lookAgain(item, item.move().retain());

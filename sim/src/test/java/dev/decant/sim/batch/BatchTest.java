@@ -96,8 +96,12 @@ class BatchTest {
     private Deployment deployment;
 
     private void start(long seed) {
+        start(seed, NARROW);
+    }
+
+    private void start(long seed, Limits limits) {
         world = World.small(seed, List.of("east", "west"));
-        deployment = new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), NARROW)).ready();
+        deployment = new Deployment(world, new Deployment.Shape(1, 2, Duration.ofSeconds(10), limits)).ready();
         deployment.listen((machine, event, subject, detail) -> {
             if (event == Event.ORDERED && detail.startsWith("MOVE")) {
                 movesOrdered.add(subject.split(" ")[0]);
@@ -115,6 +119,49 @@ class BatchTest {
     @AfterEach
     void noBugs() {
         assertThat(bugs).isEmpty();
+    }
+
+    @Test
+    void movesThatStandStillDoNotHoldUpTheRest() {
+        start(1);
+        apply(EAST, allToCold().replaceAll("(?m)^(t[0-6] .*)", "$1 hold=true"));
+        awaitPurged(TABLES - 7);
+
+        names().subList(0, 7).forEach(this::promoteByHand);
+        awaitPurged(TABLES);
+        assertThat(tablesOn("cold")).isEqualTo(TABLES);
+    }
+
+    @Test
+    void largeMovesThatQueueForADeadRingDoNotHoldUpAnother() {
+        start(1, new Limits() {
+            @Override
+            public int largeMovesAtOnce() {
+                return 1;
+            }
+
+            @Override
+            public int batchQueueOfLarge() {
+                return 2;
+            }
+
+            @Override
+            public long largeTableBytes() {
+                return 50_000;
+            }
+        });
+        names().forEach(name -> fill(name, 100));
+        apply(EAST, allToCold().replace("t11 placement=cold", "t11 shards=2"));
+        world.nodes().network().intercept(request -> {
+            boolean isDead = request.address().contains("cold");
+            if (isDead) {
+                request.fail("it is dead");
+            }
+            return isDead;
+        });
+
+        world.runFor(Duration.ofMinutes(10));
+        assertThat(table("t11").primary().orElseThrow().shards()).isEqualTo(2);
     }
 
     @Test
