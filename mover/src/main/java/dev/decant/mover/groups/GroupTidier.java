@@ -21,6 +21,7 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.SharedRounds;
 import dev.decant.store.call.Answer;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -54,6 +55,9 @@ public final class GroupTidier {
     /** A dead replica holds its group's turn until its call times out, and some always are. */
     private static final int GROUPS_AT_ONCE = 256;
 
+    /** A mover that starts looks through every replica of its site, whose millions of shards would not fit its heap. */
+    private static final int WHOLE_INVENTORIES_AT_ONCE = 16;
+
     private static final int SHARDS_AT_ONCE = 4;
     private static final int PURGES_AT_ONCE = 32;
 
@@ -63,6 +67,7 @@ public final class GroupTidier {
         long wholeAt;
         LogVector vector = LogVector.EMPTY;
         boolean hasRestarted;
+        boolean isSilent;
         int retiredSites;
 
         /** To be looked at again, whether or not their logs grow. */
@@ -78,9 +83,10 @@ public final class GroupTidier {
     private record Round(
             Map<String, OrderRank> open,
             Map<String, CompletableFuture<String>> sole,
-            Map<String, CompletableFuture<Optional<Owner>>> owners) {
+            Map<String, CompletableFuture<Optional<Owner>>> owners,
+            ConcurrencyLimiter wholeInventories) {
         Round(Map<String, OrderRank> open) {
-            this(open, new HashMap<>(), new HashMap<>());
+            this(open, new HashMap<>(), new HashMap<>(), new ConcurrencyLimiter(() -> WHOLE_INVENTORIES_AT_ONCE));
         }
     }
 
@@ -197,15 +203,42 @@ public final class GroupTidier {
                 now - last.wholeAt > settings.limits().fullRepairRest().toNanos() || last.retiredSites != retiredSites
                         ? 0
                         : last.run;
+        if (run != 0 && !last.isSilent) {
+            return lookThrough(holder, run, round, facts);
+        }
+        // A dead replica must not take up a turn.
+        return watch(
+                        holder,
+                        true,
+                        store.quorums()
+                                .peers()
+                                .call(
+                                        holder,
+                                        TransferCalls.RECORDS,
+                                        new ReplicaCalls.AskMarks(List.of()),
+                                        store.limits().callTimeout()))
+                .thenCompose(answered -> round.wholeInventories.pass(() -> lookThrough(holder, run, round, facts)));
+    }
+
+    /** In a quiet group nothing else would tell this mover of a successor, which may have copies to purge. */
+    private <A> CompletableFuture<Answer<A>> watch(
+            Holder holder, boolean isDoubted, CompletableFuture<Answer<A>> call) {
+        return call.whenComplete((answer, failure) -> {
+            seenOf(holder).isSilent = failure != null;
+            if (isDoubted || failure != null || !answer.voice().voting()) {
+                store.directory().doubt(holder.id().group());
+            }
+        });
+    }
+
+    /** @param run of the replica's last inventory, or 0 to ask for all its shards */
+    private CompletableFuture<Void> lookThrough(
+            Holder holder, long run, Round round, Function<String, CompletableFuture<TableFacts>> facts) {
+        Seen last = seenOf(holder);
+        long now = ports.loop().nanos();
+        int retiredSites = settings.retiredSites().size();
         List<Held> held = new ArrayList<>();
-        return inventory(holder, new AskInventory(run, last.vector, Optional.empty()), held)
-                .whenComplete((first, failure) -> {
-                    // In a quiet group nothing else would tell this mover of a successor, which may have copies to
-                    // purge.
-                    if (run == 0 || failure != null || !first.voice().voting()) {
-                        store.directory().doubt(holder.id().group());
-                    }
-                })
+        return watch(holder, false, inventory(holder, new AskInventory(run, last.vector, Optional.empty()), held))
                 .thenCompose(first -> {
                     copies.replicas().heardFrom(holder);
                     boolean isWhole = first.voice().run() != run;
