@@ -21,6 +21,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
+import dev.decant.sim.store.CallOutcome;
 import dev.decant.sim.store.FaultRates;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Shard;
@@ -279,8 +280,13 @@ class ExpiryTest {
     private List<String> stepsAfterTheRetentions() {
         pauseMoversForTheRetention();
         List<String> details = detailsOf(Event.STEP_CONFIRMED);
-        world.backend().setFaultRates(SLOW);
-        world.runFor(Duration.ofMinutes(4));
+        // Every call stalls alike. With random stalls, one table's step can outlast three of another's that run beside
+        // it.
+        world.backend().setFaultInjector(call -> Optional.of(CallOutcome.PARKED));
+        for (long stalls = Duration.ofMinutes(4).dividedBy(STALL); stalls > 0; stalls--) {
+            world.runFor(STALL);
+            world.backend().releaseParked();
+        }
         return details;
     }
 

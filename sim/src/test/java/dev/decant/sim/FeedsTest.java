@@ -92,7 +92,8 @@ class FeedsTest {
         FeedProgress progress = new FeedProgress(
                 world.ports(world.boot("eraser", "east"), (event, subject, detail) -> {})
                         .metadata(),
-                100);
+                world.nodes().clientIn(0),
+                Limits.STANDARD);
 
         for (String scope : List.of("hot", "")) {
             FeedPage page = world.await(read(all, scope));

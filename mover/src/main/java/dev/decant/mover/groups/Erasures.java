@@ -49,6 +49,9 @@ public final class Erasures {
     /** Where this site's feeds of a table stand in a group, by their names. */
     public interface FeedPositions {
         CompletableFuture<Map<String, LogVector>> of(String table, long group);
+
+        /** Says whether nobody can read the feed any more. If so, its reads of that group are refused for good. */
+        CompletableFuture<Boolean> giveUpIfExpired(String feed, long group);
     }
 
     /** @param target the id of the storage that the move made */
@@ -284,7 +287,7 @@ public final class Erasures {
 
     /**
      * Once the target is gone, a count would miss the markers that it kept and a later move dropped. Their keys are in its logs until
-     * that move is erased, so this one goes by it.
+     * that move is erased, so this one goes by it. One that was cancelled has dropped none.
      */
     private CompletableFuture<Boolean> hasLaterMoveKeptAny(Job job, List<Storage> remaining) {
         String oldest = remaining.stream()
@@ -293,21 +296,24 @@ public final class Erasures {
                 .orElse("");
         return job.notesIn(ports.metadata())
                 .read()
-                .thenCompose(notes -> notes.stream()
-                        .map(CollectionNotes.Note::target)
-                        .filter(it -> it.compareTo(job.target) > 0
-                                && it.compareTo(oldest) <= 0
-                                && Safeguard.ERASURE_AWAITS_LATER.holds())
+                .thenCompose(notes -> Async.map(
+                        notes.stream()
+                                .map(CollectionNotes.Note::target)
+                                .filter(it -> it.compareTo(job.target) > 0
+                                        && it.compareTo(oldest) <= 0
+                                        && Safeguard.ERASURE_AWAITS_LATER.holds())
+                                .toList(),
+                        later -> new CollectionBoard(ports.metadata(), later).read()))
+                .thenApply(boards -> boards.stream()
+                        .filter(it -> !it.has(Stage.UNDONE))
                         .reduce((earlier, later) -> later)
-                        .map(latest -> new CollectionBoard(ports.metadata(), latest)
-                                .read()
-                                .thenApply(board -> {
-                                    if (!board.has(Stage.ERASED) && !board.has(Stage.KEPT)) {
-                                        throw new Unavailable("a later collecting move has yet to be erased");
-                                    }
-                                    return !board.has(Stage.ERASED);
-                                }))
-                        .orElseGet(() -> CompletableFuture.completedFuture(false)));
+                        .map(latest -> {
+                            if (!latest.hasEnded()) {
+                                throw new Unavailable("a later collecting move has yet to be erased");
+                            }
+                            return !latest.has(Stage.ERASED);
+                        })
+                        .orElse(false));
     }
 
     /** A ballot's value names its key until it is done. A replica that was away may have handed over old markers since the count. */

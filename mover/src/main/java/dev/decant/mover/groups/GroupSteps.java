@@ -154,8 +154,15 @@ public final class GroupSteps implements StepWork {
                 .exceptionallyCompose(failure -> terms(task, incarnation)
                         .areKept()
                         .thenCompose(areKept -> {
-                            if (!areKept || !task.isWanted() || !(Async.cause(failure) instanceof Unavailable)) {
+                            if (!task.isWanted() || !(Async.cause(failure) instanceof Unavailable cause)) {
                                 return CompletableFuture.failedFuture(failure);
+                            }
+                            if (!areKept) {
+                                throw new Unavailable(
+                                        Unavailable.Reason.of(cause),
+                                        "a last carry from the old copy, as nothing else shows that the mirror has kept its rows ("
+                                                + cause.getMessage() + ")",
+                                        cause);
                             }
                             return ports.loop().nanos() - deadline >= 0
                                     ? coverOtherTargets(task)

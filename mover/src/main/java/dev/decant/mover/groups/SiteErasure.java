@@ -94,8 +94,10 @@ final class SiteErasure {
         return earlier.reread(group)
                 .thenCompose(fresh -> earlier.remaining(fresh.candidatesIn(host)))
                 .thenCompose(holders -> hasAnyRow(holders, ErasureCalls.FIND_UNREAD, unread))
-                .thenAccept(isBehind -> {
-                    if (isBehind) {
+                .thenCompose(isBehind ->
+                        isBehind ? feeds.giveUpIfExpired(feed, group.id()) : CompletableFuture.completedFuture(true))
+                .thenAccept(mayErase -> {
+                    if (!mayErase) {
                         throw new Unavailable("feed " + feed + " has yet to acknowledge the table's earlier changes");
                     }
                 });

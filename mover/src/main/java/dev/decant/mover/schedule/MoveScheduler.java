@@ -29,6 +29,7 @@ public final class MoveScheduler {
     private final MoverMembership membership;
     private final BatchingDelay batchingDelay;
     private final MoveReconciler reconciler;
+    private final GroupOutages outages;
     private final AdmissionQueue admission;
     private final ConcurrencyLimiter gate;
     private final Map<String, TableJob> jobs = new HashMap<>();
@@ -45,7 +46,9 @@ public final class MoveScheduler {
             MoverMembership membership,
             BatchingDelay batchingDelay,
             SitePace pace,
+            GroupOutages outages,
             MoveReconciler reconciler) {
+        this.outages = outages;
         this.batchingDelay = batchingDelay;
         this.ports = ports;
         this.settings = settings;
@@ -77,7 +80,7 @@ public final class MoveScheduler {
     void wake(String table) {
         TableJob job = jobs.get(table);
         if (job == null && owns(table)) {
-            job = new TableJob(ports, settings, table, () -> wake(table));
+            job = new TableJob(ports, settings, outages, table, () -> wake(table));
             jobs.put(table, job);
             schedule(job);
         } else if (job != null) {

@@ -33,7 +33,6 @@ final class RetentionTimer {
 
     private static final class Count {
         final long seenNanos;
-        final ReadableTime readable;
 
         /** What other movers had counted by {@link #seenNanos}. */
         long earlierMillis;
@@ -41,9 +40,8 @@ final class RetentionTimer {
         long savedAtMillis;
         boolean asked;
 
-        Count(long seenNanos, ReadableTime readable) {
+        Count(long seenNanos) {
             this.seenNanos = seenNanos;
-            this.readable = readable;
         }
 
         long ownMillis(long nanos) {
@@ -57,9 +55,11 @@ final class RetentionTimer {
     private final MetadataPartition partition;
     private final Runnable lookAgain;
     private final Map<OrderRank, Count> counts = new TreeMap<>();
+    private final ReadableTime readable;
     private long restMillis;
 
-    RetentionTimer(Ports ports, Settings settings, String table, Runnable lookAgain) {
+    RetentionTimer(Ports ports, Settings settings, GroupOutages outages, String table, Runnable lookAgain) {
+        this.readable = new ReadableTime(ports, outages, lookAgain);
         this.ports = ports;
         this.settings = settings;
         this.limits = settings.limits();
@@ -77,11 +77,12 @@ final class RetentionTimer {
         Set<OrderRank> over = new TreeSet<>();
         List<MetadataRow> checkpoints = new ArrayList<>();
         restMillis = limits.slowPoll().toMillis();
+        Map<OrderRank, List<Storage>> deleted = new TreeMap<>();
+        long probeMillis = restMillis;
         for (Order order : retaining) {
-            Count count =
-                    counts.computeIfAbsent(order.rank(), rank -> new Count(now, new ReadableTime(ports, lookAgain)));
+            Count count = counts.computeIfAbsent(order.rank(), rank -> new Count(now));
             resume(order.rank(), count);
-            long own = order.isDeletion() ? count.readable.millis() : count.ownMillis(now);
+            long own = order.isDeletion() ? readable.millis(order.rank()) : count.ownMillis(now);
             long total = count.earlierMillis + own;
             if (own >= nextCheckpoint(count)) {
                 count.savedAtMillis = own;
@@ -90,10 +91,18 @@ final class RetentionTimer {
             long left = order.terms().retain().toMillis() - total;
             if (left > 0) {
                 long wanted = Math.min(left, nextCheckpoint(count) - own);
-                restMillis = Math.min(restMillis, order.isDeletion() ? probe(facts, order, count, wanted) : wanted);
+                if (order.isDeletion()) {
+                    deleted.put(order.rank(), storagesOf(facts, order));
+                    probeMillis = Math.min(probeMillis, betweenProbes(order, wanted));
+                } else {
+                    restMillis = Math.min(restMillis, wanted);
+                }
             } else {
                 over.add(order.rank());
             }
+        }
+        if (!deleted.isEmpty()) {
+            restMillis = Math.min(restMillis, readable.probe(deleted, probeMillis));
         }
         if (!checkpoints.isEmpty()) {
             Async.bestEffort(ports.metadata().write(partition, checkpoints));
@@ -103,22 +112,25 @@ final class RetentionTimer {
 
     /** The catalog has not answered, without which no deleted table can be read. */
     void interrupt() {
-        counts.values().forEach(count -> count.readable.interrupt());
+        readable.interrupt();
     }
 
     /** Not the storage of a creation that never ended, which this site may never have opened, nor one whose sites are all retired. */
-    private long probe(TableFacts facts, Order deletion, Count count, long wanted) {
-        List<Storage> live = facts.incarnationOf(deletion.rank())
+    private List<Storage> storagesOf(TableFacts facts, Order deletion) {
+        return facts.incarnationOf(deletion.rank())
                 .flatMap(TableIncarnation::retained)
                 .map(it -> it.viewIn(settings.site()).live().stream()
                         .filter(copy -> !settings.sitesOf(copy).isEmpty())
                         .toList())
                 .orElse(List.of());
+    }
+
+    /** @param wanted how many more milliseconds this mover waits to see counted */
+    private long betweenProbes(Order deletion, long wanted) {
         long period = Math.max(
                 limits.firstRetentionCheckpoint().toMillis(),
                 deletion.terms().retain().toMillis() / PROBES_PER_RETENTION);
-        return count.readable.probe(
-                live, wanted, Math.min(period, limits.slowPoll().toMillis()));
+        return readable.isReadable(deletion.rank()) ? Math.min(wanted, period) : period;
     }
 
     /** From the last count until a retention ends or needs a checkpoint, and at most the slow poll. */

@@ -33,12 +33,12 @@ final class TableJob {
     private final Set<OrderRank> aside = new TreeSet<>();
 
     /** @param lookAgain has the table looked at soon */
-    TableJob(Ports ports, Settings settings, String table, Runnable lookAgain) {
+    TableJob(Ports ports, Settings settings, GroupOutages outages, String table, Runnable lookAgain) {
         this.lookAgain = lookAgain;
         this.loop = ports.loop();
         this.limits = settings.limits();
         this.table = table;
-        this.retentions = new RetentionTimer(ports, settings, table, lookAgain);
+        this.retentions = new RetentionTimer(ports, settings, outages, table, lookAgain);
     }
 
     String table() {

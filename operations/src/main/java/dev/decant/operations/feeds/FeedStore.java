@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -87,6 +89,18 @@ record FeedStore(MetadataStore metadata, int pageLines) {
                 .thenApply(read -> groups.stream()
                         .map(group -> found.getOrDefault(group, FeedPosition.first(group)))
                         .toList());
+    }
+
+    /** Its own, and those of all its acks. */
+    CompletableFuture<List<String>> scopes(Feed feed) {
+        Set<String> scopes = new TreeSet<>(List.of(feed.tablePrefix()));
+        return MetadataReads.walk(
+                        (from, limit) -> metadata.read(positionsOf(feed.id()), from, limit), "", pageLines, page -> {
+                            page.forEach(row ->
+                                    scopes.add(row.key().substring(row.key().indexOf(' ') + 1)));
+                            return completedFuture(true);
+                        })
+                .thenApply(read -> List.copyOf(scopes));
     }
 
     /** A position never gives way to one that it covers. Of two that race otherwise, one is lost, and its changes come again. */

@@ -162,6 +162,9 @@ public final class Feeds {
     /** Leaves out the groups that owe the feed nothing. One that has gone with its sites owes only what has been moved off it. */
     private CompletableFuture<List<FeedPosition>> unfinished(
             Feed feed, String scope, List<FeedPosition> positions, Map<Long, LogEnds.End> ends) {
+        if (positions.stream().anyMatch(it -> it.vector().covers(FeedProgress.GIVEN_UP))) {
+            throw FeedRead.expired(feed);
+        }
         List<FeedPosition> left = positions.stream()
                 .filter(it -> !it.vector().covers(LogEnds.AFTER_RETIREMENT))
                 .filter(it -> {
