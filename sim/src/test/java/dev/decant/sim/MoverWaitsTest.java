@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,11 +72,11 @@ class MoverWaitsTest {
 
         refuse(request ->
                 request.call().head().replica().filter(it -> it.group() == last).isPresent());
-        world.runFor(ofSeconds(180));
+        world.runFor(ofMinutes(3));
         assertThat(world.backend().factsOf("t", 0).retained()).hasSize(1);
 
         refuse(request -> false);
-        world.runFor(ofSeconds(120));
+        world.runFor(ofMinutes(2));
         assertThat(world.backend().factsOf("t", 0).retained()).isEmpty();
     }
 
@@ -85,10 +86,10 @@ class MoverWaitsTest {
     void outagesBetweenProbesDoNotUseARetentionUp(boolean isUnseen) {
         start(3, "east");
         ask(role -> role.tables()
-                .delete(TABLE, ofSeconds(960), Optional.empty(), "test")
+                .delete(TABLE, ofMinutes(16), Optional.empty(), "test")
                 .thenApply(done -> true));
         long deletedAt = world.timeline().now();
-        world.runFor(ofSeconds(120));
+        world.runFor(ofMinutes(2));
         List<SimulatedNode> two = world.nodes().nodesOf("hot", 0).subList(0, 2);
         for (int outage = 0; outage < 5; outage++) {
             awaitProbe();
@@ -103,10 +104,11 @@ class MoverWaitsTest {
         }
 
         while (world.backend().factsOf("t", 0).retained().findAny().isPresent()) {
-            assertThat(Duration.ofNanos(world.timeline().now() - deletedAt)).isLessThan(ofSeconds(1500));
+            assertThat(Duration.ofNanos(world.timeline().now() - deletedAt)).isLessThan(ofMinutes(25));
             world.runFor(ofSeconds(5));
         }
-        assertThat(Duration.ofNanos(world.timeline().now() - deletedAt)).isGreaterThan(ofSeconds(960 + 5 * 20));
+        assertThat(Duration.ofNanos(world.timeline().now() - deletedAt))
+                .isGreaterThan(ofMinutes(16).plusSeconds(5 * 20));
     }
 
     @Test
@@ -162,7 +164,7 @@ class MoverWaitsTest {
             hasProbed[0] |= call.target() instanceof Storage;
             return Optional.empty();
         });
-        world.runUntil(() -> hasProbed[0], ofSeconds(120));
+        world.runUntil(() -> hasProbed[0], ofMinutes(2));
         world.runFor(ofSeconds(1));
     }
 

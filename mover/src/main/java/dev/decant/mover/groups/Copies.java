@@ -253,7 +253,8 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                                         table,
                                                         keeper,
                                                         sieveOf(table, incarnation),
-                                                        replicas.site())
+                                                        replicas.site(),
+                                                        false)
                                                 .thenApply(carried -> mark))));
     }
 

@@ -93,7 +93,7 @@ record MarkedCopies(Replicas replicas) {
                                     }
                                     lost.add(proof.shard());
                                     return new LostWrites(replicas.store().metadata())
-                                            .recordIn(Group.nameOf(proof.shard().group()))
+                                            .recordIn(Group.nameOf(proof.shard().group()), replicas.site())
                                             .thenCompose(recorded -> write(proof.replacedBy(
                                                     new TakenBaseline(proof.shard(), LogVector.EMPTY, List.of()))));
                                 })))

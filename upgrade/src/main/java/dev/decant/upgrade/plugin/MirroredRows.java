@@ -1,9 +1,9 @@
 package dev.decant.upgrade.plugin;
 
-import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.port.LatestVersion;
+import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.RowStore;
 import dev.decant.protocol.row.Key;
@@ -92,10 +92,12 @@ final class MirroredRows implements RowStore {
     }
 
     @Override
-public RowStore owing(Owed owed) { return isDone.getAsBoolean() ? own.rows().owing(owed) : this; }
+    public RowStore owing(Owed owed) {
+        return isDone.getAsBoolean() ? own.rows().owing(owed) : this;
+    }
 
-@Override
-public CompletableFuture<Void> requireMerging(Storage storage) {
+    @Override
+    public CompletableFuture<Void> requireMerging(Storage storage) {
         return route(
                 storage,
                 Async::done,
