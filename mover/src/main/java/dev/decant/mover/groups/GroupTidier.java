@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -237,53 +238,67 @@ public final class GroupTidier {
         Seen last = seenOf(holder);
         long now = ports.loop().nanos();
         int retiredSites = settings.retiredSites().size();
-        List<Held> held = new ArrayList<>();
-        return watch(holder, false, inventory(holder, new AskInventory(run, last.vector, Optional.empty()), held))
-                .thenCompose(first -> {
-                    copies.replicas().heardFrom(holder);
-                    boolean isWhole = first.voice().run() != run;
-                    Map<Shard, Held> due = isWhole ? new TreeMap<>() : last.pending;
-                    held.stream()
-                            .filter(it -> isWhole || mayBeOldCopy(it, round.open))
-                            .forEach(it -> due.put(it.shard(), it));
-                    last.hasRestarted |= first.voice().run() != last.run;
-                    last.run = first.voice().run();
-                    last.vector = first.body().vector();
-                    last.wholeAt = isWhole ? now : last.wholeAt;
-                    last.pending = due;
-                    last.retiredSites = retiredSites;
-                    List<Throwable> failures = new ArrayList<>();
-                    return Async.forEach(
-                                    List.copyOf(due.values()),
-                                    SHARDS_AT_ONCE,
-                                    shard -> isAtRest(shard, round)
-                                            .thenCompose(isAtRest -> isAtRest
-                                                    ? CompletableFuture.completedFuture(true)
-                                                    : attend(holder, shard, round, facts))
-                                            .handle((isSettled, failure) -> failure != null
-                                                    ? failures.add(failure)
-                                                    : isSettled && due.remove(shard.shard(), shard)))
-                            .thenCompose(all -> failures.isEmpty()
-                                    ? Async.done()
-                                    : CompletableFuture.failedFuture(failures.get(0)));
-                });
+        AskInventory ask = new AskInventory(run, last.vector, Optional.empty());
+        return watch(holder, false, inventory(holder, ask)).thenCompose(first -> {
+            copies.replicas().heardFrom(holder);
+            boolean isWhole = first.voice().run() != run;
+            Map<Shard, Held> due = isWhole ? new TreeMap<>() : last.pending;
+            last.pending = due;
+            List<Held> earlier = List.copyOf(due.values());
+            List<Throwable> failures = new ArrayList<>();
+            Function<Stream<Held>, CompletableFuture<Void>> settle = some -> {
+                Map<Shard, Held> page = new TreeMap<>();
+                some.forEach(it -> page.put(it.shard(), it));
+                due.putAll(page);
+                return Async.forEach(
+                        List.copyOf(page.values()),
+                        SHARDS_AT_ONCE,
+                        shard -> isAtRest(shard, round)
+                                .thenCompose(isAtRest -> isAtRest
+                                        ? CompletableFuture.completedFuture(true)
+                                        : attend(holder, shard, round, facts))
+                                .handle((isSettled, failure) -> failure != null
+                                        ? failures.isEmpty() && failures.add(failure)
+                                        : isSettled && due.remove(shard.shard(), shard)));
+            };
+            Predicate<Held> isDue = it -> isWhole || mayBeOldCopy(it, round.open);
+            return settle.apply(Stream.concat(
+                            earlier.stream(), first.body().shards().stream().filter(isDue)))
+                    .thenCompose(settled -> forEachPageAfter(
+                            first.body(),
+                            holder,
+                            ask,
+                            page -> settle.apply(page.stream().filter(isDue))))
+                    .thenCompose(all -> {
+                        // The first page's vector holds for all.
+                        last.hasRestarted |= first.voice().run() != last.run;
+                        last.run = first.voice().run();
+                        last.vector = first.body().vector();
+                        last.wholeAt = isWhole ? now : last.wholeAt;
+
+                        last.retiredSites = retiredSites;
+                        return failures.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failures.get(0));
+                    });
+        });
     }
 
-    /** Gives the first page, whose vector holds for all. */
-    private CompletableFuture<Answer<Inventory>> inventory(Holder holder, AskInventory ask, List<Held> held) {
+    private CompletableFuture<Void> forEachPageAfter(
+            Inventory first, Holder holder, AskInventory ask, Function<List<Held>, CompletableFuture<Void>> visitor) {
+        Inventory[] last = {first};
+        return Async.repeatWhile(() -> last[0].hasMore(), () -> {
+            Shard after = last[0].shards().get(last[0].shards().size() - 1).shard();
+            return inventory(holder, new AskInventory(ask.run(), ask.since(), Optional.of(after)))
+                    .thenCompose(page -> {
+                        last[0] = page.body();
+                        return visitor.apply(page.body().shards());
+                    });
+        });
+    }
+
+    private CompletableFuture<Answer<Inventory>> inventory(Holder holder, AskInventory ask) {
         return store.quorums()
                 .peers()
-                .call(holder, TransferCalls.INVENTORY, ask, store.limits().callTimeout())
-                .thenCompose(page -> {
-                    held.addAll(page.body().shards());
-                    if (!page.body().hasMore()) {
-                        return CompletableFuture.completedFuture(page);
-                    }
-                    Optional<Shard> after =
-                            Optional.of(held.get(held.size() - 1).shard());
-                    return inventory(holder, new AskInventory(ask.run(), ask.since(), after), held)
-                            .thenApply(later -> page);
-                });
+                .call(holder, TransferCalls.INVENTORY, ask, store.limits().callTimeout());
     }
 
     /** Only a table with an open order has a second copy, and the storage that its latest order made is no old one. */
