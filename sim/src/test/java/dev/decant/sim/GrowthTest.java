@@ -1,0 +1,151 @@
+package dev.decant.sim;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.row.Key;
+import dev.decant.sim.nodes.Member;
+import dev.decant.sim.nodes.SimulatedNode;
+import dev.decant.sim.nodes.SimulatedStore;
+import dev.decant.sim.store.Call;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
+import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a cluster keeps for good, though its data stays the same. Each is expected to fail. */
+class GrowthTest {
+    private static final int TIMES = 8;
+    private static final TableRef TABLE = TableRef.named("t");
+
+    private final World world = new World(1, List.of("east"), SimulatedStore.Shape.of(3, StoreLimits.STANDARD));
+    private Deployment deployment;
+
+    @BeforeEach
+    void create() {
+        world.found();
+        deployment = new Deployment(world, new Deployment.Shape(1, 1, ofSeconds(10), Limits.STANDARD)).ready();
+        ask(role -> role.tables().create("t", "hot", 2, Optional.empty(), "test"));
+        put();
+    }
+
+    @Test
+    void aVectorForgetsTheLogsOfEarlierJoins() {
+        int before = mostLogs();
+        for (int i = 0; i < TIMES; i++) {
+            SimulatedNode node = world.nodes().node("east-hot1");
+            node.cutPower();
+            node.recover();
+            world.runFor(ofSeconds(15));
+            put();
+        }
+        world.runFor(ofMinutes(5));
+
+        assertThat(before).isPositive();
+        assumeTrue(mostLogs() < before + TIMES, "expected to fail: each join adds a log");
+    }
+
+    @Test
+    void aLineageForgetsThePurgedCopies() {
+        moveOften();
+        int most = records()
+                .mapToInt(it -> it.lineage().hashesByStorage().size())
+                .max()
+                .orElseThrow();
+
+        assumeTrue(most < TIMES, "expected to fail: each move adds a storage");
+    }
+
+    @Test
+    void aReplicaForgetsItsPurgedShards() {
+        moveOften();
+        long purged = records()
+                .filter(it -> it.state() == ShardState.PURGED)
+                .map(it -> it.shard().storage())
+                .distinct()
+                .count();
+
+        assumeTrue(purged < TIMES, "expected to fail: only its record keeps a purged shard from taking late rows");
+    }
+
+    @Test
+    void theCatalogForgetsRefusedKeys() {
+        Set<String> written = new TreeSet<>();
+        world.backend().onStored(call -> {
+            if (call.verb() == Call.Verb.WRITE && call.target() instanceof String name && name.startsWith("history#")) {
+                written.add(name);
+            }
+        });
+        for (int i = 0; i < TIMES; i++) {
+            Optional<String> key = Optional.of("key " + i);
+            assertThatThrownBy(() -> ask(role -> role.tables().create("t", "cold", 1, key, "test")))
+                    .hasRootCauseInstanceOf(RequestRefused.class);
+        }
+        assertThat(written).hasSize(TIMES);
+        world.nodes().nodes().forEach(it -> it.skew(Duration.ofDays(400).toNanos()));
+        world.runFor(ofMinutes(5));
+        written.removeIf(it ->
+                world.backend().visible(0, MetadataPartition.everywhere(it)).isEmpty());
+
+        assumeTrue(written.isEmpty(), "expected to fail: another try may arrive at any time");
+    }
+
+    private void moveOften() {
+        for (int i = 0; i < TIMES; i++) {
+            MoveRequest request = new MoveRequest(
+                    Optional.empty(), Optional.of(4 << i % 2), Order.Terms.retaining(Duration.ZERO), Optional.empty());
+            ask(role -> role.moves().start(TABLE, request, "test"));
+            put();
+        }
+        world.runFor(ofMinutes(5));
+        assertThat(world.backend().factsOf("t", 0).current().orElseThrow().storages(world.sites()))
+                .hasSize(1);
+    }
+
+    private int mostLogs() {
+        return members()
+                .flatMap(it -> it.run().stream())
+                .mapToInt(it -> it.vector().logs().size())
+                .max()
+                .orElseThrow();
+    }
+
+    private Stream<ShardRecord> records() {
+        return members().flatMap(it -> it.folder().image().shards().stream());
+    }
+
+    private Stream<Member> members() {
+        return world.nodes().trios().all().stream()
+                .filter(it -> !Group.isCatalog(it.group()))
+                .flatMap(it -> it.members().stream());
+    }
+
+    private void put() {
+        ask(role -> role.documents().put(TABLE, Key.of("k"), new byte[] {'{', '}'}));
+    }
+
+    private void ask(Function<ServerRole, CompletableFuture<?>> call) {
+        world.await(deployment.servers().get(0).ask(role -> call.apply(role).thenApply(done -> true)));
+        world.runFor(ofSeconds(10));
+    }
+}
