@@ -61,9 +61,25 @@ public final class StoreAdmin implements AutoCloseable {
 
     /** This site's nodes. */
     public List<NodeState> nodes() {
-        return loop.await(() -> store.nodes()
-                .inService(store.metadata()::read)
-                .thenCompose(all -> ask(all.stream(), NodeCalls.REPORT, NodeCalls.Report::waitingFor)));
+        return loop.await(
+                () -> store.nodes().inService(store.metadata()::read).thenCompose(all -> askForReports(all.stream())));
+    }
+
+    /** Those of this site that keep the catalog, which are known while that has no quorum. */
+    public List<NodeState> nodesOfCatalog() {
+        return loop.await(() -> keepersOfCatalog().thenCompose(this::askForReports));
+    }
+
+    private CompletableFuture<Stream<NodeRef>> keepersOfCatalog() {
+        return store.charters()
+                .get()
+                .thenApply(charter -> charter.catalogs().stream()
+                        .flatMap(it -> it.holders().stream())
+                        .map(Holder::node));
+    }
+
+    private CompletableFuture<List<NodeState>> askForReports(Stream<NodeRef> nodes) {
+        return ask(nodes, NodeCalls.REPORT, NodeCalls.Report::waitingFor);
     }
 
     /** See {@link NodeCalls#GO_ON}. */
@@ -73,11 +89,7 @@ public final class StoreAdmin implements AutoCloseable {
 
     /** Tells this site's nodes. The catalog's come first, as only the catalog knows the others. */
     public List<NodeState> goOn() {
-        loop.await(() -> store.charters()
-                .get()
-                .thenCompose(charter -> tellToGoOn(charter.catalogs().stream()
-                        .flatMap(it -> it.holders().stream())
-                        .map(Holder::node))));
+        loop.await(() -> keepersOfCatalog().thenCompose(this::tellToGoOn));
         long began = loop.nanos();
         return loop.await(() -> patiently(() -> store.nodes().inService(store.metadata()::read), began)
                 .thenCompose(all -> tellToGoOn(all.stream())));

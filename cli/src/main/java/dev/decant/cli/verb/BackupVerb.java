@@ -7,6 +7,7 @@ import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.BackupFolder.Header;
 import dev.decant.cli.verb.BackupFolder.SavedTable;
 import dev.decant.client.DecantException.Refused;
+import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Shape;
 import dev.decant.client.Status;
 import dev.decant.client.Table;
@@ -14,8 +15,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -58,11 +62,7 @@ public final class BackupVerb implements Callable<Void> {
     public Void call() throws IOException {
         DocumentCounter tally = options.newTally();
         BackupFolder backup = beginOrResume();
-        for (SavedTable table : backup.tables()) {
-            if (!backup.isWhole(table)) {
-                saveUnlessDeleted(table, backup, tally);
-            }
-        }
+        saveAllThatAnswer(backup, tally);
         Header header = backup.header();
         session.show(
                 new Result(backup.tables().size(), header.site(), header.began(), tally.total()),
@@ -133,6 +133,48 @@ public final class BackupVerb implements Callable<Void> {
                     .filter(it -> it.id().equals(listed.id()));
         }
         return now.map(Table::primary).orElseGet(() -> listed.storages().get(0)).shape();
+    }
+
+    /** A table may never answer again. The others of its placement may be as slow to fail, so they come last. */
+    private void saveAllThatAnswer(BackupFolder backup, DocumentCounter tally) throws IOException {
+        List<String> silent = new ArrayList<>();
+        Set<String> doubtful = new HashSet<>();
+        List<SavedTable> last = new ArrayList<>();
+        for (SavedTable table : backup.tables()) {
+            if (doubtful.contains(table.shape().placement())) {
+                last.add(table);
+            } else if (!saveIfItAnswers(table, backup, tally)) {
+                silent.add(table.name());
+                doubtful.add(table.shape().placement());
+            }
+        }
+        for (SavedTable table : last) {
+            if (!saveIfItAnswers(table, backup, tally)) {
+                silent.add(table.name());
+            }
+        }
+        if (!silent.isEmpty()) {
+            throw ExitCode.UNREACHABLE.because(
+                    "%s did not answer, %s first. Run this again for the rest. All others are saved, and can be restored with --table or --prefix"
+                            .formatted(Units.count(silent.size(), "table"), silent.get(0)));
+        }
+    }
+
+    private boolean saveIfItAnswers(SavedTable table, BackupFolder backup, DocumentCounter tally) throws IOException {
+        try {
+            if (!backup.isWhole(table)) {
+                saveUnlessDeleted(table, backup, tally);
+            }
+            return true;
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof Unanswered unanswered)) {
+                throw failure;
+            }
+            session.terminal().note("Could not save " + table.name() + ": " + unanswered.getMessage());
+            // This fails if it is the site that is silent.
+            TableVerbs.find(session, table.name()).execute();
+            return false;
+        }
     }
 
     private void saveUnlessDeleted(SavedTable table, BackupFolder backup, DocumentCounter tally) throws IOException {

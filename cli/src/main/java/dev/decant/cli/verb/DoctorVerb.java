@@ -3,6 +3,7 @@ package dev.decant.cli.verb;
 import static java.util.stream.Collectors.joining;
 
 import dev.decant.cli.terminal.ExitCode;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.server.StoreAdmin;
 import dev.decant.server.StoreConfig;
 import dev.decant.store.format.Group;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Mixin;
         name = "doctor",
         description = {
             "Name what is unsafe in this configuration, and each storage node that is not ready.",
-            "It examines this site's nodes, so run it in each site. It fails if a setting breaks a promise."
+            "It examines this site's nodes, so run it in each site. It fails if a setting breaks a promise, or the catalog is down."
         },
         footer = "%nExample:%n  decant doctor --config config.json")
 public final class DoctorVerb implements Callable<Integer> {
@@ -63,7 +64,23 @@ public final class DoctorVerb implements Callable<Integer> {
                     "none",
                     "Whoever can listen on the network can read and write every table"));
         }
-        List<StoreAdmin.NodeState> nodes = admin.nodes();
+        try {
+            List<StoreAdmin.NodeState> nodes = admin.nodes();
+            findUnready(nodes, findings);
+            findSmallRings(nodes, findings);
+        } catch (Unavailable noQuorum) {
+            findings.add(new Finding(
+                    Severity.BREAKS,
+                    "the catalog",
+                    "quorum",
+                    "none",
+                    "This site serves nothing, and only the catalog's own nodes are known"));
+            findUnready(admin.nodesOfCatalog(), findings);
+        }
+        return findings;
+    }
+
+    private static void findUnready(List<StoreAdmin.NodeState> nodes, List<Finding> findings) {
         for (StoreAdmin.NodeState it : nodes) {
             if (!it.waitingFor().isEmpty()) {
                 findings.add(new Finding(
@@ -74,6 +91,9 @@ public final class DoctorVerb implements Callable<Integer> {
                         "Waiting for " + it.waitingFor()));
             }
         }
+    }
+
+    private static void findSmallRings(List<StoreAdmin.NodeState> nodes, List<Finding> findings) {
         nodes.stream()
                 .map(StoreAdmin.NodeState::node)
                 .collect(Collectors.groupingBy(NodeRef::ring, TreeMap::new, Collectors.counting()))
@@ -88,7 +108,6 @@ public final class DoctorVerb implements Callable<Integer> {
                                         "One failure stops it in this site, and one lost disk can lose a write. Give it three nodes"));
                     }
                 });
-        return findings;
     }
 
     private static String text(Result result) {
@@ -101,6 +120,6 @@ public final class DoctorVerb implements Callable<Integer> {
                                         found.where(),
                                         found.advice()))
                         .collect(joining())
-                + (result.healthy() ? "No setting here breaks a promise." : "This will do only for a trial.");
+                + (result.healthy() ? "No setting here breaks a promise." : "Not every promise holds here.");
     }
 }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Versions order the writes, so nothing is searched for, and the cost is that of a sort.
  *
  * <p>A 404 has no version. It is given the least that could explain it: that of a delete, begun by then, at or above
- * the floor. A delete with an unknown outcome may have any version, so it counts as just above the floor.
+ * the floor. A delete with an unknown outcome may have any version, so it counts as just above the floor. But it has only one version, so 404s
+ * with a document between them need a delete each.
  */
 final class TimelineChecker {
 
@@ -50,6 +52,14 @@ final class TimelineChecker {
         }
     }
 
+    /** A 404 that stands for a version above a floor, and below all that its site showed afterwards. */
+    private record Absence(Access read, Floor above, String below) {
+        Absence before(String version) {
+            return version.compareTo(below) < 0 ? new Absence(read, above, version) : this;
+        }
+    }
+
+    private static final String ABOVE_ALL = "\uffff";
     private static final String JUST_ABOVE = "\0";
 
     private final KeyHistory keyHistory;
@@ -58,7 +68,11 @@ final class TimelineChecker {
     private final Floor[] acknowledged;
     private final Floor[] read;
     private final TreeSet<String> deletes = new TreeSet<>();
-    private boolean unknownDelete;
+
+    /** By the version that each was given. */
+    private final Map<String, Absence> absences = new TreeMap<>();
+
+    private long unknownDeletes;
     private Floor acknowledgedAnywhere = Floor.NONE;
     private Floor settled = Floor.NONE;
     private Floor last = Floor.NONE;
@@ -82,12 +96,12 @@ final class TimelineChecker {
         if (delete.outcome() == Outcome.DONE) {
             deletes.add(delete.version());
         } else if (delete.outcome().mayLand()) {
-            allowAnyDelete();
+            unknownDeletes++;
         }
     }
 
     void allowAnyDelete() {
-        unknownDelete = true;
+        unknownDeletes += Integer.MAX_VALUE;
     }
 
     void check() {
@@ -106,6 +120,31 @@ final class TimelineChecker {
                 begin(byStart.get(begun++));
             }
             end(ending);
+        }
+        countUnknownDeletes();
+    }
+
+    /** The fewest versions that explain all absences are found by putting each as high as it can be. */
+    private void countUnknownDeletes() {
+        long needed = 0;
+        String explainedBelow = "";
+        for (Absence absence : absences.values().stream()
+                .sorted(Comparator.comparing(Absence::below))
+                .toList()) {
+            String known = deletes.ceiling(absence.above().version());
+            if ((known == null || known.compareTo(absence.below()) >= 0)
+                    && absence.above().version().compareTo(explainedBelow) >= 0) {
+                explainedBelow = absence.below();
+                if (++needed > unknownDeletes) {
+                    report(ViolationKind.STALE_READ, absence.read(), absence.above());
+                }
+            }
+        }
+    }
+
+    private void showsAfterAbsence(Step step, String version) {
+        if (version.compareTo(step.read.version()) > 0) {
+            absences.computeIfPresent(step.read.version(), (given, absence) -> absence.before(version));
         }
     }
 
@@ -140,6 +179,7 @@ final class TimelineChecker {
         if (version == null) {
             return;
         }
+        showsAfterAbsence(step, version);
         Floor known = step.acknowledged.max(step.read);
         if (version.compareTo(known.version()) <= 0) {
             report(ViolationKind.LOW_VERSION, write, known);
@@ -165,11 +205,13 @@ final class TimelineChecker {
         } else if (isBelow(access, inBatch)) {
             report(ViolationKind.BATCH_ORDER, access, inBatch);
         }
-        last = new Floor(
-                versionSeen(
-                        access,
-                        step.acknowledged.max(step.read).max(step.settled).max(inBatch)),
-                access);
+        Floor floor = step.acknowledged.max(step.read).max(step.settled).max(inBatch);
+        last = new Floor(versionSeen(access, floor), access);
+        if (access.outcome() == Outcome.DONE) {
+            showsAfterAbsence(step, access.version());
+        } else if (last.version().endsWith(JUST_ABOVE)) {
+            absences.putIfAbsent(last.version(), new Absence(access, floor, ABOVE_ALL));
+        }
         read[access.site()] = read[access.site()].max(last);
     }
 
@@ -186,7 +228,7 @@ final class TimelineChecker {
         if (floor.isEmpty() || deletes.contains(floor)) {
             return floor;
         }
-        if (unknownDelete) {
+        if (unknownDeletes > 0) {
             return floor.endsWith(JUST_ABOVE) ? floor : floor + JUST_ABOVE;
         }
         String delete = deletes.ceiling(floor);

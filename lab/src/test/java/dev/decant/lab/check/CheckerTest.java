@@ -134,6 +134,24 @@ class CheckerTest {
     }
 
     @Test
+    void anUnansweredDeleteTakesADocumentOnlyOnce() {
+        History twice = history(
+                put(EAST, 0, "a"),
+                access(Verb.DELETE, EAST, 5, UNKNOWN, ""),
+                miss(EAST, 10),
+                put(EAST, 20, "c"),
+                miss(EAST, 30));
+        Checker checker = new Checker(true, 0);
+
+        assertThat(checker.check(twice).broken()).containsOnlyKeys(ViolationKind.STALE_READ);
+        assertThat(checker.check(twice.with(access(Verb.DELETE, WEST, 5, UNKNOWN, "")))
+                        .broken())
+                .isEmpty();
+        assertThat(checker.check(twice.with(delete(WEST, 5, "b"))).broken()).isEmpty();
+        assertThat(checker.check(twice.with(delete(WEST, 25, "d"))).broken()).isEmpty();
+    }
+
+    @Test
     void aWriteGoesAboveWhatItsSiteKnew() {
         assertThat(broken(put(WEST, 0, "b"), put(EAST, 20, "a"))).isEmpty();
         assertThat(broken(put(EAST, 0, "b"), put(EAST, 20, "a"))).containsExactly(ViolationKind.LOW_VERSION);
