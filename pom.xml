@@ -33,6 +33,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <werror>-Werror</werror>
+    <ignoredFutures>OFF</ignoredFutures>
 
     <!-- The first tier of tests: one real cluster from start to finish, and none that is tagged as slow. -->
     <tests.onClusters>**/ReleaseIT.java</tests.onClusters>
@@ -274,13 +275,13 @@
       </activation>
       <properties>
         <!-- Every warning fails the build, except these:
-             FutureReturnValueIgnored      a chain ends in whenComplete, or in Netty's close, and that result is of no use
+             FutureReturnValueIgnored      the futures of Netty and of executors are of no use. Modules that have none set ignoredFutures
              ArrayRecordComponent          documents are bytes, which records carry uncopied
              StaticAssignmentOfThrowable   common refusals are constants, with no stack trace
              MissingSummary                a comment may have something to say of just one parameter
              StringSplitter                its remedy is Guava
              AnnotateFormatMethod          its remedy is Error Prone's annotations on the class path -->
-        <errorprone>-Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:StaticAssignmentOfThrowable:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:AnnotateFormatMethod:OFF</errorprone>
+        <errorprone>-Xep:ArrayRecordComponent:OFF -Xep:StaticAssignmentOfThrowable:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:AnnotateFormatMethod:OFF</errorprone>
         <!-- Main code only. Picocli sets the fields that it annotates. -->
         <nullaway>-XepOpt:NullAway:AnnotatedPackages=dev.decant -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</nullaway>
       </properties>
@@ -293,7 +294,7 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>${werror}</arg>
-                <arg>-Xplugin:ErrorProne ${errorprone} ${nullaway}</arg>
+                <arg>-Xplugin:ErrorProne ${errorprone} ${nullaway} -Xep:FutureReturnValueIgnored:${ignoredFutures}</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>
@@ -316,7 +317,7 @@
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <arg>${werror}</arg>
-                    <arg>-Xplugin:ErrorProne ${errorprone} -Xep:NullAway:OFF</arg>
+                    <arg>-Xplugin:ErrorProne ${errorprone} -Xep:NullAway:OFF -Xep:FutureReturnValueIgnored:OFF</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -12,6 +12,11 @@
   <artifactId>decant-mover</artifactId>
   <description>Finds, schedules and paces the work of moves and repairs.</description>
 
+  <properties>
+    <!-- End a chain in Async.detach or Async.whenEnded. -->
+    <ignoredFutures>ERROR</ignoredFutures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>

@@ -12,6 +12,11 @@
   <artifactId>decant-operations</artifactId>
   <description>Operators' commands, status, plans and batches.</description>
 
+  <properties>
+    <!-- End a chain in Async.detach or Async.whenEnded. -->
+    <ignoredFutures>ERROR</ignoredFutures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>

@@ -11,4 +11,9 @@
 
   <artifactId>decant-protocol</artifactId>
   <description>All that the promises rest on, and nothing else, on the JDK alone.</description>
+
+  <properties>
+    <!-- End a chain in Async.detach or Async.whenEnded. -->
+    <ignoredFutures>ERROR</ignoredFutures>
+  </properties>
 </project>

@@ -12,6 +12,11 @@
   <artifactId>decant-store</artifactId>
   <description>Replicas, logs, joins and quorums, behind a disk port and a network port.</description>
 
+  <properties>
+    <!-- End a chain in Async.detach or Async.whenEnded. -->
+    <ignoredFutures>ERROR</ignoredFutures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.decant</groupId>

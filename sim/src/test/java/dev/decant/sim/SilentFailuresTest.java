@@ -8,6 +8,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.sim.check.Violation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SilentFailuresTest {
@@ -22,5 +23,23 @@ class SilentFailuresTest {
         assertThatThrownBy(() -> world.runFor(Duration.ofSeconds(1)))
                 .isInstanceOf(Violation.class)
                 .hasMessageContainingAll("broken", "SilentFailuresTest.java");
+    }
+
+    @Test
+    void whatTheEndOfAChainThrowsEndsTheRun() {
+        World world = World.small(1, List.of("east"));
+        CompletableFuture<Void> firstStep = new CompletableFuture<>();
+        Async.repeatWhile(() -> true, () -> {
+            if (firstStep.isDone()) {
+                throw new AssertionError("broken");
+            }
+            return firstStep;
+        });
+
+        firstStep.complete(null);
+
+        assertThatThrownBy(() -> world.runFor(Duration.ofSeconds(1)))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("broken");
     }
 }

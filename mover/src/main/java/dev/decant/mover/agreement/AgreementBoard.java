@@ -78,7 +78,8 @@ public final class AgreementBoard {
             List<Moment.Reading> readings = new ArrayList<>();
             CompletableFuture<Moment> moment = new CompletableFuture<>();
             Runnable end = () -> moment.complete(new Moment(List.copyOf(readings)));
-            Async.map(
+            Async.whenEnded(
+                    Async.map(
                             catalog.candidatesIn(settings.site()),
                             holder -> store.quorums()
                                     .peers()
@@ -92,8 +93,8 @@ public final class AgreementBoard {
                                         if (readings.size() == 1) {
                                             ports.loop().after(store.limits().retryAfter(), end);
                                         }
-                                    }))
-                    .whenComplete((all, failure) -> {
+                                    })),
+                    (all, failure) -> {
                         if (failure != null && readings.isEmpty()) {
                             moment.completeExceptionally(failure);
                         } else {

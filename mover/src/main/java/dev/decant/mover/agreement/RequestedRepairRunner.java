@@ -113,9 +113,10 @@ public final class RequestedRepairRunner {
             return;
         }
         List<Open> unended = new ArrayList<>();
-        Async.forEach(repairs, limits.catalogCalls(), open -> closeIfEnded(open, unended))
-                .thenCompose(sorted -> unended.isEmpty() ? Async.done() : read(reading, unended))
-                .whenComplete((ended, failure) -> running.remove(reading));
+        Async.whenEnded(
+                Async.forEach(repairs, limits.catalogCalls(), open -> closeIfEnded(open, unended))
+                        .thenCompose(sorted -> unended.isEmpty() ? Async.done() : read(reading, unended)),
+                (ended, failure) -> running.remove(reading));
     }
 
     /** A replica that was away may list a repair again long after its end. */

@@ -55,7 +55,7 @@ public final class MoverNotifications {
         }
         if (!writing) {
             writing = true;
-            Async.repeatWhile(() -> written < told, this::write).whenComplete((ended, failure) -> writing = false);
+            Async.whenEnded(Async.repeatWhile(() -> written < told, this::write), (ended, failure) -> writing = false);
         }
     }
 

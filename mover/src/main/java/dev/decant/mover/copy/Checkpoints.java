@@ -77,7 +77,7 @@ public final class Checkpoints {
     }
 
     void saveSoon(RangePass pass, Checkpoint at) {
-        Async.bestEffort(save(unhurried, pass, at));
+        Async.detach(save(unhurried, pass, at));
     }
 
     private CompletableFuture<Void> save(MetadataStore metadata, RangePass pass, Checkpoint at) {

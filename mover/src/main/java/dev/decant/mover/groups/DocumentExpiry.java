@@ -115,7 +115,7 @@ public final class DocumentExpiry {
         sweeps++;
         // A round would do it too, but at the cost of its own reservation.
         if (isCounter()) {
-            reported(rounds.reopenAfterLosses());
+            Async.detach(reported(rounds.reopenAfterLosses()));
         }
         return counts.now().thenAcceptBoth(store.directory().groupIds(ports.metadata()::poll), (now, groups) -> {
             close(counts.closableAt(now.of(now.cluster().ownSite())));
@@ -123,8 +123,9 @@ public final class DocumentExpiry {
                 for (long group : groups) {
                     Work work = new Work(site, group);
                     if (membership.owns("expiry " + group) && underWay.add(work)) {
-                        reported(Async.call(() -> sweep(group, new Amendments.Deadline(site, now.of(site)))))
-                                .thenRun(() -> underWay.remove(work));
+                        Async.detach(reported(
+                                        Async.call(() -> sweep(group, new Amendments.Deadline(site, now.of(site)))))
+                                .thenRun(() -> underWay.remove(work)));
                     }
                 }
             }
@@ -145,7 +146,8 @@ public final class DocumentExpiry {
     private void close(long epoch) {
         if (epoch > closed && isCounter() && !isClosing) {
             isClosing = true;
-            reported(rounds.close(epoch).thenRun(() -> closed = epoch)).thenRun(() -> isClosing = false);
+            Async.detach(
+                    reported(rounds.close(epoch).thenRun(() -> closed = epoch)).thenRun(() -> isClosing = false));
         }
     }
 

@@ -155,7 +155,7 @@ public final class Erasures {
                     own.stream()
                             .filter(underWay::add)
                             .toList()
-                            .forEach(job -> turns.pass(() -> attend(job)).whenComplete((done, failure) -> {
+                            .forEach(job -> Async.whenEnded(turns.pass(() -> attend(job)), (done, failure) -> {
                                 if (failure != null) {
                                     report(job, Async.cause(failure));
                                 }
@@ -179,7 +179,7 @@ public final class Erasures {
         PeriodicTask.reportIfBug(ports, job.table, cause);
         String obstacle = String.valueOf(cause.getMessage());
         if (!obstacle.equals(obstacles.get(job))) {
-            Async.bestEffort(boardOf(job)
+            Async.detach(boardOf(job)
                     .noteObstacle(settings.site(), obstacle, ports.loop().wallMicros())
                     .thenRun(() -> obstacles.put(job, obstacle)));
         }

@@ -145,11 +145,13 @@ public final class FillChunks {
                             .reduce(LogVector::lower)
                             .map(Baseline::new));
             baselines.put(shard, baseline);
-            baseline.whenComplete((taken, failure) -> replicas.store()
-                    .loop()
-                    .after(
-                            failure == null ? settings.limits().lately() : Duration.ZERO,
-                            () -> baselines.remove(shard)));
+            Async.whenEnded(
+                    baseline,
+                    (taken, failure) -> replicas.store()
+                            .loop()
+                            .after(
+                                    failure == null ? settings.limits().lately() : Duration.ZERO,
+                                    () -> baselines.remove(shard)));
         }
         return baseline;
     }

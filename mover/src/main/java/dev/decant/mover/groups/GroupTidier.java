@@ -132,7 +132,7 @@ public final class GroupTidier {
     public void tidyLeftover(Holder replaced) {
         if (leftovers.add(replaced.id())) {
             seen.remove(replaced.id());
-            tidy(replaced, new Round(Map.of()), catalog::load).whenComplete((tidied, failure) -> {
+            Async.whenEnded(tidy(replaced, new Round(Map.of()), catalog::load), (tidied, failure) -> {
                 if (failure != null) {
                     PeriodicTask.reportIfBug(ports, replaced.toString(), failure);
                 }
@@ -395,8 +395,9 @@ public final class GroupTidier {
             Holder holder, Held held, Optional<Storage> keeper, Optional<Sieve> sieve) {
         Purge purge = new Purge(holder.id(), held.shard());
         if (purging.add(purge)) {
-            purges.pass(() -> copies.purge(holder, held.shard(), keeper, sieve, () -> true))
-                    .whenComplete((purged, failure) -> {
+            Async.whenEnded(
+                    purges.pass(() -> copies.purge(holder, held.shard(), keeper, sieve, () -> true)),
+                    (purged, failure) -> {
                         purging.remove(purge);
                         if (failure == null) {
                             ports.events()

@@ -195,13 +195,14 @@ public final class LostShards {
             throw new Unavailable("a replica that has storage " + shard.storage());
         }
         CompletableFuture<Optional<Holder>> found = new CompletableFuture<>();
-        Async.map(
+        Async.whenEnded(
+                Async.map(
                         settings.sites().stream()
                                 .filter(it -> !it.equals(settings.site()))
                                 .toList(),
                         site -> replicas.holderIn(site, shard)
-                                .thenApply(holder -> holder.isPresent() && found.complete(holder)))
-                .whenComplete((all, failure) -> {
+                                .thenApply(holder -> holder.isPresent() && found.complete(holder))),
+                (all, failure) -> {
                     if (failure == null) {
                         found.complete(Optional.empty());
                     } else {

@@ -214,7 +214,7 @@ public final class Replicas {
         for (Holder holder : holders) {
             String node = holder.node().name();
             if (probed.add(node)) {
-                markOf(holder, shard).thenRun(() -> probed.remove(node));
+                Async.detach(markOf(holder, shard).thenRun(() -> probed.remove(node)));
             }
         }
     }

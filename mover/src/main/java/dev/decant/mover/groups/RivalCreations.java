@@ -12,6 +12,7 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.sites.SiteFact;
 import dev.decant.protocol.sites.SiteFacts;
 import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.protocol.support.Async;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,15 +50,15 @@ public final class RivalCreations {
     }
 
     private void open(Owner owner, Storage storage, int tries) {
-        Copies.open(replicas, new StorageOwners(ports.metadata()), owner, storage)
-                .whenComplete((opened, failure) -> ports.loop()
-                        .after(settings.limits().lately(), () -> {
-                            if (failure != null && tries > 1) {
-                                open(owner, storage, tries - 1);
-                            } else {
-                                begun.remove(storage);
-                            }
-                        }));
+        Async.whenEnded(
+                Copies.open(replicas, new StorageOwners(ports.metadata()), owner, storage),
+                (opened, failure) -> ports.loop().after(settings.limits().lately(), () -> {
+                    if (failure != null && tries > 1) {
+                        open(owner, storage, tries - 1);
+                    } else {
+                        begun.remove(storage);
+                    }
+                }));
     }
 
     /**

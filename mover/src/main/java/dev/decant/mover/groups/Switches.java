@@ -68,7 +68,7 @@ public final class Switches {
             seen.remove(table);
         } else if (!isSwitching(facts.current().orElseThrow()) && !owed.equals(seen.put(table, owed))) {
             TableIncarnation incarnation = facts.current().orElseThrow();
-            Async.bestEffort(turns.pass(() -> renew(table, incarnation))
+            Async.detach(turns.pass(() -> renew(table, incarnation))
                     .thenCompose(renewed -> replicas.isHere(
                             incarnation.lastSwitchIn(replicas.site()).orElseThrow()))
                     .whenComplete((isHere, failure) -> {

@@ -46,7 +46,7 @@ public final class LateReports {
 
     private void watch(NodeRef node) {
         int[] prompt = {0};
-        Async.bestEffort(Async.repeatWhile(() -> prompt[0] < PROMPT_ANSWERS, () -> {
+        Async.detach(Async.bestEffort(Async.repeatWhile(() -> prompt[0] < PROMPT_ANSWERS, () -> {
                     long began = store.loop().nanos();
                     return store.quorums()
                             .peers()
@@ -66,6 +66,6 @@ public final class LateReports {
                 .thenRun(() -> {
                     watched.remove(node.name());
                     late.remove(node.name());
-                });
+                }));
     }
 }

@@ -155,7 +155,8 @@ public final class NodeKeeper {
 
     /** Whoever named a successor in the catalog may have died before its node had heard. */
     private void tell(NodeRef node) {
-        Async.bestEffort(store.catalogHolders().exchange(node, false)).thenRun(() -> Succession.nudge(store, node));
+        Async.detach(Async.bestEffort(store.catalogHolders().exchange(node, false))
+                .thenRun(() -> Succession.nudge(store, node)));
     }
 
     private static Standing.Stage nextStage(

@@ -61,7 +61,7 @@ record RingGauges(@Tag(1) List<OfNode> nodes, @Tag(2) List<OfGroup> groups) {
                                 .flatMap(it -> survey.reportOf(it).stream())
                                 .toList());
                         MetadataRow line = new MetadataRow(survey.site(), store.micros(), Tagged.encode(gauges));
-                        Async.bestEffort(store.metadata().write(partitionOf(ring), List.of(line)));
+                        Async.detach(store.metadata().write(partitionOf(ring), List.of(line)));
                     }
                 });
     }

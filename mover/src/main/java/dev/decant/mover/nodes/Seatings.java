@@ -4,6 +4,7 @@ import dev.decant.mover.groups.PlacementGroups;
 import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -48,8 +49,10 @@ public final class Seatings {
                                                             .ring()))
                                             .toList())));
             latest.put(placement, seating);
-            seating.whenComplete((found, failure) -> store.loop()
-                    .after(failure == null ? reuseOf(found) : Duration.ZERO, () -> latest.remove(placement)));
+            Async.whenEnded(
+                    seating,
+                    (found, failure) -> store.loop()
+                            .after(failure == null ? reuseOf(found) : Duration.ZERO, () -> latest.remove(placement)));
         }
         return seating;
     }

@@ -46,7 +46,7 @@ public record Succession(Holder from, NodeRef to, long bytes, boolean isByWord) 
     }
 
     static void nudge(StoreClient store, NodeRef node) {
-        Async.bestEffort(store.quorums()
+        Async.detach(store.quorums()
                 .peers()
                 .call(node, NodeCalls.LEARN, Call.NOTHING, store.limits().callTimeout()));
     }

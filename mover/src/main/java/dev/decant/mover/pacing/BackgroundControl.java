@@ -119,7 +119,7 @@ public final class BackgroundControl {
                         ownHoldKey,
                         ownHold().stamp() + 1,
                         new StoredHold(siteMicros.getAsLong() + micros, micros).toBytes()))
-                .thenRun(() -> ports.loop().after(length.plus(limits.holdPoll()), () -> Async.bestEffort(read())));
+                .thenRun(() -> ports.loop().after(length.plus(limits.holdPoll()), () -> Async.detach(read())));
     }
 
     /** What is left of this site's hold. */
@@ -157,7 +157,7 @@ public final class BackgroundControl {
                 new MetadataRow(key, Math.max(lastStamp + 1, ports.loop().wallMicros()), value);
         return ports.metadata().write(PARTITION, List.of(row)).thenRun(() -> {
             learn(row);
-            Async.bestEffort(tellNodes());
+            Async.detach(tellNodes());
         });
     }
 

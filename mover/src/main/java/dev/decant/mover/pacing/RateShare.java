@@ -47,13 +47,14 @@ public final class RateShare {
             return;
         }
         hasJustTold = true;
-        Async.call(() -> busyRuns.write(run, ++counter, new byte[1]))
-                .thenCompose(written -> busyRuns.read())
-                .thenCompose(seen -> {
-                    count(seen);
-                    return busyRuns.eraseDead(seen);
-                })
-                .whenComplete((erased, failure) -> ports.loop().after(limits.heartbeat(), () -> hasJustTold = false));
+        Async.whenEnded(
+                Async.call(() -> busyRuns.write(run, ++counter, new byte[1]))
+                        .thenCompose(written -> busyRuns.read())
+                        .thenCompose(seen -> {
+                            count(seen);
+                            return busyRuns.eraseDead(seen);
+                        }),
+                (erased, failure) -> ports.loop().after(limits.heartbeat(), () -> hasJustTold = false));
     }
 
     private void count(List<HeartbeatTable.Seen> seen) {

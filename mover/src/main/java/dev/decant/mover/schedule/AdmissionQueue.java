@@ -15,6 +15,7 @@ import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -191,11 +192,11 @@ final class AdmissionQueue {
         Lane lane = place.lane();
         String placement = place.ticket().placement();
         if (lane.isFull() && lane.looking.add(placement)) {
-            sizer.seating(placement).thenAccept(seating -> {
+            Async.detach(sizer.seating(placement).thenAccept(seating -> {
                 seating.ifPresent(lane::note);
                 refill(lane);
                 loop.after(limits.lately(), () -> lane.looking.remove(placement));
-            });
+            }));
         }
         return place;
     }

@@ -46,7 +46,7 @@ public final class GroupOutages {
             watches.values().removeIf(it -> it.unwantedRounds++ > mostRounds);
             new TreeMap<>(watches).forEach((group, watch) -> {
                 if (watch.looks == 0) {
-                    Async.bestEffort(looks.join(group, watch));
+                    Async.detach(looks.join(group, watch));
                 }
             });
             return Async.done();

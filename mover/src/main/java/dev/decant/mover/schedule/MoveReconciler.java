@@ -338,10 +338,10 @@ public final class MoveReconciler {
                     .shareOut(limits.sendAgainAfter())
                     .plus(batchingDelay.step().multipliedBy(3)))) {
                 // Ours may not have reached them, or theirs us. Only the write gets through a one-way cut.
-                Async.bestEffort(catalogAccess
+                Async.detach(catalogAccess
                         .factWriter()
                         .sendAgain(job.table(), task.incarnation().top()));
-                Async.bestEffort(catalogAccess.catalog().settle(job.table()));
+                Async.detach(catalogAccess.catalog().settle(job.table()));
             }
             return backOff.plus(batchingDelay.step());
         }
@@ -350,11 +350,11 @@ public final class MoveReconciler {
                 && job.isTimeToSend(limits.slowPoll())) {
             // An order whose write failed may have landed anywhere but at its home, and nobody sends an overtaken step
             // again.
-            Async.bestEffort(catalogAccess.catalog().settle(job.table()));
+            Async.detach(catalogAccess.catalog().settle(job.table()));
         }
         if (task.action() instanceof NextAction.AwaitClocks) {
             if (job.isTimeToSend(limits.sendAgainAfter())) {
-                Async.bestEffort(catalogAccess.catalog().settle(job.table()));
+                Async.detach(catalogAccess.catalog().settle(job.table()));
             }
             return backOff;
         }

@@ -7,6 +7,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.mover.pacing.SitePace;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
@@ -113,7 +114,7 @@ public final class MoveScheduler {
 
     private void schedule(TableJob job) {
         ports.loop()
-                .execute(() -> batchingDelay.during(gate.pass(() -> take(job))).whenComplete((rest, failure) -> {
+                .execute(() -> Async.whenEnded(batchingDelay.during(gate.pass(() -> take(job))), (rest, failure) -> {
                     if (failure != null) {
                         PeriodicTask.reportIfBug(ports, job.table(), failure);
                     }

@@ -62,11 +62,11 @@ final class ReadableTime {
         if (due <= 0 && !isProbing) {
             isProbing = true;
             Map<OrderRank, List<Object>> found = new HashMap<>();
-            Async.map(
+            Async.detach(Async.map(
                             List.copyOf(tables.entrySet()),
                             table -> Async.bestEffort(
                                     ask(table.getValue()).thenAccept(seen -> found.put(table.getKey(), seen))))
-                    .thenRun(() -> count(tables.keySet(), found, now));
+                    .thenRun(() -> count(tables.keySet(), found, now)));
         }
         return due > 0 ? due : period;
     }

@@ -105,7 +105,7 @@ final class RetentionTimer {
             restMillis = Math.min(restMillis, readable.probe(deleted, probeMillis));
         }
         if (!checkpoints.isEmpty()) {
-            Async.bestEffort(ports.metadata().write(partition, checkpoints));
+            Async.detach(ports.metadata().write(partition, checkpoints));
         }
         return over;
     }
@@ -155,7 +155,7 @@ final class RetentionTimer {
             return;
         }
         count.asked = true;
-        Async.bestEffort(MetadataReads.line(ports, partition, rank.key())
+        Async.detach(MetadataReads.line(ports, partition, rank.key())
                 .thenAccept(row -> row.ifPresent(saved -> {
                     long own = count.ownMillis(ports.loop().nanos()) + 1;
                     count.earlierMillis = Math.max(0, saved.stamp() - own);

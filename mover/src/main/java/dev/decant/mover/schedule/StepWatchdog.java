@@ -46,7 +46,7 @@ public final class StepWatchdog {
         Watch watch = new Watch(job, task, owned, work);
         // Any task takes a few batched calls, and is not worth watching for that.
         watch.checkAfter(CHECK_INTERVAL.plus(batchingDelay.step()));
-        work.whenComplete((done, failure) -> {
+        Async.whenEnded(work, (done, failure) -> {
             boolean failed = failure != null && task.isWanted();
             if (failed) {
                 report(task, Async.cause(failure));
@@ -111,7 +111,7 @@ public final class StepWatchdog {
             if (!owned.getAsBoolean()) {
                 task.abandon();
             } else if ((!turn.isDone() && job.takeWakeUp()) || thorough) {
-                catalog.load(task.table()).thenAccept(this::reconsider);
+                Async.detach(catalog.load(task.table()).thenAccept(this::reconsider));
             }
         }
 

@@ -35,7 +35,7 @@ public final class WaitReasons {
     void post(MoveTask task, String text) {
         stamp = Math.max(stamp + 1, ports.loop().wallMicros());
         byte[] value = encode(task.step(), text);
-        Async.bestEffort(ports.metadata()
+        Async.detach(ports.metadata()
                 .write(partitionOf(task.order().moveId()), List.of(new MetadataRow(settings.site(), stamp, value))));
     }
 

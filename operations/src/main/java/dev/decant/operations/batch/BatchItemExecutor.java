@@ -193,7 +193,7 @@ final class BatchItemExecutor {
             table.map(it -> it.latestMove(settings.sites()))
                     .filter(move -> move.order().terms().batch().equals(header.name()))
                     .filter(move -> move.pauses().isPausedByBatch())
-                    .ifPresent(move -> Async.bestEffort(
+                    .ifPresent(move -> Async.detach(
                             liftPauseUnlessOver(item.table(), move.order().moveId())));
             return table;
         });

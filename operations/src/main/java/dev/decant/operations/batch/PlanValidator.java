@@ -91,7 +91,9 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
         moves.sort(Comparator.comparingInt(it -> it.move().line()));
         for (Checked it : moves) {
             space.objection(it.placement(), it.bytes())
-                    .ifPresentOrElse(why -> object(it.move(), why), () -> space.promise(it.placement(), it.bytes()));
+                    .ifPresentOrElse(
+                            why -> Async.detach(object(it.move(), why)),
+                            () -> space.promise(it.placement(), it.bytes()));
         }
         problems.sort(Comparator.comparingInt(Problem::line));
         return this;

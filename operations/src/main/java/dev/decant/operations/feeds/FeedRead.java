@@ -268,7 +268,7 @@ final class FeedRead {
     private void watch(Cursor cursor) {
         FeedPosition at = cursor.position;
         cursor.isWatched = true;
-        (cursor.failure == null
+        Async.detach((cursor.failure == null
                         ? parts.logs.awaitEntries(at.group(), at.seat(), at.vector())
                         : Async.sleep(parts.loop, REST_AFTER_FAILURE))
                 .thenRun(() -> {
@@ -277,7 +277,7 @@ final class FeedRead {
                         due.add(cursor);
                         woken.complete(null);
                     }
-                });
+                }));
     }
 
     /** Nobody acknowledges an empty answer, and a feed of quiet tables must not fall behind the writes of others. */

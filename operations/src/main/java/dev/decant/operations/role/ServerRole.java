@@ -35,6 +35,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.catalog.StoreClient;
 import java.util.ArrayList;
@@ -123,11 +124,11 @@ public final class ServerRole {
     public void start() {
         routines.forEach(PeriodicTask::start);
         // A view that it loaded while its site was joining would never be announced as stale.
-        sites.whenActive().thenRun(() -> {
+        Async.detach(sites.whenActive().thenRun(() -> {
             if (placements.routine().isStarted()) {
                 lease.start();
             }
-        });
+        }));
     }
 
     public boolean isReady() {

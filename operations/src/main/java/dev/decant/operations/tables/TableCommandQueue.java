@@ -80,7 +80,7 @@ public final class TableCommandQueue {
                 .thenCompose(change);
         CompletableFuture<Void> ended = batchingDelay.during(Async.ended(result));
         last.put(table, ended);
-        ended.thenRun(() -> last.remove(table, ended));
+        Async.detach(ended.thenRun(() -> last.remove(table, ended)));
         return result;
     }
 
@@ -234,7 +234,7 @@ public final class TableCommandQueue {
                 .filter(it -> it.primary().isEmpty())
                 .map(TableIncarnation::top)
                 .filter(top -> !settings.sites().contains(top.order().origin().site()))
-                .ifPresent(top -> Async.bestEffort(catalogAccess.factWriter().sendAgain(facts.table(), top)));
+                .ifPresent(top -> Async.detach(catalogAccess.factWriter().sendAgain(facts.table(), top)));
         return facts;
     }
 }

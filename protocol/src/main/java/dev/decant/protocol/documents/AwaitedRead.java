@@ -25,7 +25,7 @@ record AwaitedRead(ProtocolLoop loop, Supplier<CompletableFuture<Optional<Row>>>
     }
 
     private void look(long began, long waitNanos, BooleanSupplier isWanted, CompletableFuture<Optional<Row>> answer) {
-        Async.call(read).thenApply(this::requireCovered).whenComplete((row, failure) -> {
+        Async.whenEnded(Async.call(read).thenApply(this::requireCovered), (row, failure) -> {
             if (failure == null) {
                 answer.complete(row);
                 return;

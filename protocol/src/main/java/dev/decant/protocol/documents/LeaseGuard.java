@@ -87,7 +87,8 @@ final class LeaseGuard {
         void use(ViewCache.Entry entry, TableView view) {
             if (!view.live().isEmpty() && table.allows(view.incarnation())) {
                 used = entry;
-                Async.call(() -> calls.apply(view)).whenComplete((result, failure) -> check(entry, result, failure));
+                Async.whenEnded(
+                        Async.call(() -> calls.apply(view)), (result, failure) -> check(entry, result, failure));
             } else if (!foundNoTable) {
                 // The load that this request joined may have begun before the request did. The next one has not.
                 foundNoTable = true;

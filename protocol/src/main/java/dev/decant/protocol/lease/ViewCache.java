@@ -96,11 +96,11 @@ public final class ViewCache {
         if (entry != null) {
             // A load under way is judged when it ends, or a client that polls a table's status could starve its
             // requests.
-            entry.view.thenAccept(view -> {
+            Async.detach(entry.view.thenAccept(view -> {
                 if (!view.equals(facts.viewIn(site))) {
                     forget(facts.table(), entry);
                 }
-            });
+            }));
         }
     }
 
@@ -170,7 +170,7 @@ public final class ViewCache {
         }
         Entry entry = new Entry();
         entries.put(table, entry);
-        catalog.load(table).thenApply(facts -> viewOf(facts, entry)).whenComplete((view, failure) -> {
+        Async.whenEnded(catalog.load(table).thenApply(facts -> viewOf(facts, entry)), (view, failure) -> {
             // That a table is not there is never kept: it is usable as soon as its promotion can be read.
             if (failure != null || view.live().isEmpty()) {
                 forget(table, entry);

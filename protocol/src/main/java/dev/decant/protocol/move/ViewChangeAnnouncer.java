@@ -5,6 +5,7 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.lease.InvalidationHandshake;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.support.Async;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ public final class ViewChangeAnnouncer {
                         facts.table(),
                         facts.view().live().toString());
             }
-            handshake.announceAndWait(facts.table());
+            Async.detach(handshake.announceAndWait(facts.table()));
         }
     }
 

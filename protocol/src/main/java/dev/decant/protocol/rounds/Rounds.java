@@ -157,14 +157,14 @@ public final class Rounds {
             waiting.add(petition);
             if (!isRunning) {
                 isRunning = true;
-                Async.repeatWhile(
+                Async.detach(Async.repeatWhile(
                         this::hasWork,
                         () -> share.enter()
                                 .thenCompose(entered -> hasPatientRequests()
                                         ? ballots.awaitTurn(last.record(), conflicts)
                                                 .thenCompose(this::use)
                                         : Async.done())
-                                .whenComplete((done, failure) -> share.leave()));
+                                .whenComplete((done, failure) -> share.leave())));
             }
         }
 

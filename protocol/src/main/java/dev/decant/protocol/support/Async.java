@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,7 +49,7 @@ public final class Async {
             while (condition.getAsBoolean()) {
                 CompletableFuture<?> running = step.get();
                 if (!running.isDone() || running.isCompletedExceptionally()) {
-                    running.whenComplete((ignored, failure) -> {
+                    whenEnded(running, (ignored, failure) -> {
                         if (failure == null) {
                             resume(condition, step, ended);
                         } else {
@@ -90,6 +91,23 @@ public final class Async {
         return call.handle((result, failure) -> {
             if (failure != null) {
                 Bugs.reportIfBug(failure);
+            }
+            return null;
+        });
+    }
+
+    /** The end of a chain that nobody waits for. It may fail as {@link #bestEffort} may. */
+    public static void detach(CompletableFuture<?> chain) {
+        var unused = bestEffort(chain);
+    }
+
+    /** The end of a chain whose outcome the listener deals with. What that throws, {@code whenComplete} would keep to itself. */
+    public static <T> void whenEnded(CompletableFuture<T> chain, BiConsumer<? super T, ? super Throwable> listener) {
+        var unused = chain.handle((result, failure) -> {
+            try {
+                listener.accept(result, failure);
+            } catch (RuntimeException | Error thrown) {
+                Bugs.reportIfBug(thrown);
             }
             return null;
         });

@@ -19,7 +19,7 @@ public final class ConcurrencyLimiter {
 
     public <T> CompletableFuture<T> pass(Supplier<CompletableFuture<T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        waiting.add(() -> Async.call(call).whenComplete((value, failure) -> {
+        waiting.add(() -> Async.whenEnded(Async.call(call), (value, failure) -> {
             running--;
             open();
             if (failure == null) {

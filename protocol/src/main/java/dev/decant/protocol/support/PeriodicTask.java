@@ -57,7 +57,7 @@ public final class PeriodicTask {
         hurried = false;
         running = true;
         long thisRound = ++rounds;
-        Async.call(() -> round.get().thenApply(ignored -> null)).whenComplete((ignored, failure) -> {
+        Async.whenEnded(Async.call(() -> round.get().thenApply(ignored -> null)), (ignored, failure) -> {
             running = false;
             if (failure != null) {
                 reportIfBug(events, "", failure);

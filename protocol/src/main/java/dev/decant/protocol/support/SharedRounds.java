@@ -39,8 +39,9 @@ public final class SharedRounds<K, I, R> {
         Round<I, R> round = rounds.getLast();
         round.items.add(item);
         if (isIdle) {
-            Async.repeatWhile(() -> !rounds.isEmpty(), () -> run(key, rounds.remove()))
-                    .whenComplete((idle, failure) -> waiting.remove(key));
+            Async.whenEnded(
+                    Async.repeatWhile(() -> !rounds.isEmpty(), () -> run(key, rounds.remove())),
+                    (idle, failure) -> waiting.remove(key));
         }
         return round.result;
     }

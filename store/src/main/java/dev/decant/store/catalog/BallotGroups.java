@@ -123,7 +123,7 @@ final class BallotGroups implements BallotStore {
 
     @Override
     public void finish(Turn turn, Optional<Row> done, boolean isUrgent) {
-        Async.bestEffort(groupOf(turn.record())
+        Async.detach(groupOf(turn.record())
                 .thenCompose(group -> leaves.add(
                         group,
                         new BallotCalls.Leave(turn.record(), turn.ticket(), done, isUrgent),

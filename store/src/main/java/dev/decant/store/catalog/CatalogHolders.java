@@ -41,7 +41,7 @@ public final class CatalogHolders {
                         + successor.node().name());
             }
             spread();
-            Async.bestEffort(store.metadata().write(COPY, List.of(Directory.lineOf(successor))));
+            Async.detach(store.metadata().write(COPY, List.of(Directory.lineOf(successor))));
         });
     }
 
@@ -104,8 +104,8 @@ public final class CatalogHolders {
         if (!charter().successors().isEmpty()) {
             shared.sites().stream()
                     .filter(it -> it.equals(site()) || store.charters().isPartner(it))
-                    .forEach(it -> Async.bestEffort(
-                            exchange(anyOf(shared.candidatesIn(it)).node(), false)));
+                    .forEach(it ->
+                            Async.detach(exchange(anyOf(shared.candidatesIn(it)).node(), false)));
         }
     }
 

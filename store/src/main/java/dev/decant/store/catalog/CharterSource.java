@@ -80,14 +80,15 @@ public final class CharterSource {
 
     private CompletableFuture<Charter> askSeeds() {
         CompletableFuture<Charter> first = new CompletableFuture<>();
-        Async.map(
+        Async.whenEnded(
+                Async.map(
                         access.seeds(),
                         seed -> peers.greet(seed, timeout)
                                 .thenApply(greeting -> first.complete(adopt(greeting.charter()
                                         .orElseThrow(() -> new Unavailable(
                                                 "node " + greeting.node().name()
-                                                        + " belongs to no cluster: run decant init"))))))
-                .whenComplete((all, failure) -> first.completeExceptionally(
+                                                        + " belongs to no cluster: run decant init")))))),
+                (all, failure) -> first.completeExceptionally(
                         failure != null ? Async.cause(failure) : new Unavailable("the configuration names no node")));
         return first;
     }

@@ -91,7 +91,7 @@ public final class Directory implements GroupViews {
         if (load == null) {
             load = readGroup(id);
             loading.put(id, load);
-            load.whenComplete((group, failure) -> loading.remove(id));
+            Async.whenEnded(load, (group, failure) -> loading.remove(id));
         }
         return load;
     }
@@ -122,7 +122,7 @@ public final class Directory implements GroupViews {
         }
         int periods =
                 Group.isCatalog(id) ? 1 : Math.min(MOST_DOUBT_PERIODS, 1 + (doubtedAt.size() - 1) / DOUBTS_A_PERIOD);
-        lookAgain(id, DOUBT_EVERY.multipliedBy(periods));
+        Async.detach(lookAgain(id, DOUBT_EVERY.multipliedBy(periods)));
     }
 
     @Override
@@ -140,8 +140,8 @@ public final class Directory implements GroupViews {
             CompletableFuture<Void> ended = Async.sleep(loop, FRESH_WITHIN);
             last = new Look(loop.nanos(), ended);
             looks.put(id, last);
-            Async.bestEffort(Group.isCatalog(id) ? catalogHolders.askAround(id) : readGroup(id))
-                    .thenRun(() -> ended.complete(null));
+            Async.detach(Async.bestEffort(Group.isCatalog(id) ? catalogHolders.askAround(id) : readGroup(id))
+                    .thenRun(() -> ended.complete(null)));
         }
         return last.ended;
     }
@@ -300,7 +300,7 @@ public final class Directory implements GroupViews {
                 .thenCompose(indexed -> metadata.get().write(holdersOf(id), List.of(line)))
                 .thenRun(() -> {
                     heardOf(holder);
-                    Async.bestEffort(metadata.get().write(NEWS, List.of(line)));
+                    Async.detach(metadata.get().write(NEWS, List.of(line)));
                 });
     }
 

@@ -168,9 +168,9 @@ public final class LineKeeper {
     private void sweepLater() {
         ports.loop().after(limits.erasuresLast().dividedBy(30), () -> {
             if (replica.isOpen()) {
-                Async.bestEffort(look(ports.loop().wallMicros(), this::sweep)
+                Async.detach(Async.bestEffort(look(ports.loop().wallMicros(), this::sweep)
                                 .thenAccept(next -> swept = next.orElse(Key.first(0))))
-                        .thenRun(this::sweepLater);
+                        .thenRun(this::sweepLater));
             }
         });
     }
@@ -203,7 +203,7 @@ public final class LineKeeper {
     private void forget(List<RowHead> dead) {
         if (!dead.isEmpty() && !isForgetting) {
             isForgetting = true;
-            replica.forget(shard, dead).whenComplete((forgotten, failure) -> isForgetting = false);
+            Async.whenEnded(replica.forget(shard, dead), (forgotten, failure) -> isForgetting = false);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.decant.store.catalog;
 
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -100,13 +101,14 @@ final class Polls {
         Duration patience = limits.pollsLast();
         watch.asked = asked;
         watch.notBefore = loop.nanos();
-        quorums.peers()
-                .call(
-                        holder,
-                        Lines.WATCH,
-                        new Lines.Watch(asked, watch.last.run(), watch.last.count(), patience),
-                        patience.plus(limits.callTimeout()))
-                .whenComplete((answer, failure) -> {
+        Async.whenEnded(
+                quorums.peers()
+                        .call(
+                                holder,
+                                Lines.WATCH,
+                                new Lines.Watch(asked, watch.last.run(), watch.last.count(), patience),
+                                patience.plus(limits.callTimeout())),
+                (answer, failure) -> {
                     if (failure == null) {
                         onAnswer.accept(answer);
                         answer.body().hashes().forEach(this::hasWritten);

@@ -77,7 +77,7 @@ final class TurnBatches<K, I, R> {
             // Closed first: a read that joined it later could miss a write that was acknowledged before that read
             // began.
             open.remove(key, batch);
-            call(key, batch.items).whenComplete((result, failure) -> {
+            Async.whenEnded(call(key, batch.items), (result, failure) -> {
                 if (failure == null) {
                     batch.result.complete(result);
                 } else {

@@ -57,7 +57,7 @@ final class Knocks {
         if (store.charters().isOutside() && store.loop().nanos() - knockedAt >= EVERY_NANOS) {
             knockedAt = store.loop().nanos();
             for (String seed : store.access().seeds()) {
-                Async.bestEffort(store.quorums()
+                Async.detach(store.quorums()
                         .peers()
                         .call(seed, NodeCalls.KNOCK, self, store.limits().callTimeout()));
             }

@@ -109,14 +109,15 @@ final class RollCall {
 
     private void call(NodeRef node, Witness witness) {
         witness.isAsked = true;
-        store.quorums()
-                .peers()
-                .call(
-                        node,
-                        NodeCalls.ROLL,
-                        new Roll(self, witness.number, witness.start),
-                        store.limits().callTimeout())
-                .whenComplete((heard, failure) -> {
+        Async.whenEnded(
+                store.quorums()
+                        .peers()
+                        .call(
+                                node,
+                                NodeCalls.ROLL,
+                                new Roll(self, witness.number, witness.start),
+                                store.limits().callTimeout()),
+                (heard, failure) -> {
                     witness.isAsked = false;
                     witness.hasFailed = failure != null;
                     if (failure == null && witness.equals(witnesses.get(node))) {

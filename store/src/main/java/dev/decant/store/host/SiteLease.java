@@ -92,8 +92,9 @@ final class SiteLease {
     /** Whether one that is sure has answered, or else all. */
     private CompletableFuture<Boolean> ask(List<Holder> holders) {
         CompletableFuture<Boolean> heard = new CompletableFuture<>();
-        Async.map(holders, holder -> greet(holder).thenApply(sure -> sure && heard.complete(true)))
-                .whenComplete((all, failure) -> heard.complete(failure == null));
+        Async.whenEnded(
+                Async.map(holders, holder -> greet(holder).thenApply(sure -> sure && heard.complete(true))),
+                (all, failure) -> heard.complete(failure == null));
         return heard;
     }
 

@@ -243,7 +243,7 @@ public final class StoreNode implements Network.Service {
                 learning.hurry();
                 // Whoever made the group may have died before listing it for this node, whose neighbours then wait for
                 // it.
-                Async.bestEffort(store.directory()
+                Async.detach(store.directory()
                         .readGroup(id.group())
                         .thenCompose(this::withSuccessors)
                         .thenAccept(this::host));

@@ -123,14 +123,15 @@ public final class GroupLogs {
         }
         Watch watch = new Watch(since, new CompletableFuture<>());
         watches.put(group, watch);
-        candidates(group, seat)
-                .thenCompose(holders -> quorums.peers()
-                        .call(
-                                holders.get(0),
-                                LogCalls.AWAIT_ENTRIES,
-                                new LogCalls.AwaitEntries(since, WATCH_LASTS),
-                                WATCH_LASTS.multipliedBy(2)))
-                .whenComplete((answer, failure) -> {
+        Async.whenEnded(
+                candidates(group, seat)
+                        .thenCompose(holders -> quorums.peers()
+                                .call(
+                                        holders.get(0),
+                                        LogCalls.AWAIT_ENTRIES,
+                                        new LogCalls.AwaitEntries(since, WATCH_LASTS),
+                                        WATCH_LASTS.multipliedBy(2))),
+                (answer, failure) -> {
                     watches.remove(group, watch);
                     watch.ended.complete(null);
                 });
@@ -193,7 +194,7 @@ public final class GroupLogs {
             if (!found.isDone() && asked < holders.size()) {
                 Holder holder = holders.get(asked++);
                 loop.after(HEDGE_AFTER, this::askNext);
-                Async.call(() -> ask.apply(holder)).whenComplete(this::hear);
+                Async.whenEnded(Async.call(() -> ask.apply(holder)), this::hear);
             }
         }
 

@@ -62,7 +62,7 @@ public final class PatientCalls {
         long due = loop.nanos() + timeout.toNanos();
         Duration slack = slackFor(to);
         CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
-        peers.call(to, call, request, timeout.plus(slack)).whenComplete((result, failure) -> {
+        Async.whenEnded(peers.call(to, call, request, timeout.plus(slack)), (result, failure) -> {
             if (failure == null) {
                 answer.complete(result);
                 return;
@@ -110,7 +110,7 @@ public final class PatientCalls {
                 .findFirst()
                 .ifPresent(timeout -> {
                     lag.probes.add(timeout);
-                    peers.call(node, NodeCalls.GREET, Call.NOTHING, timeout).whenComplete((greeting, failure) -> {
+                    Async.whenEnded(peers.call(node, NodeCalls.GREET, Call.NOTHING, timeout), (greeting, failure) -> {
                         lag.probes.remove(timeout);
                         if (failure == null && (lag.tripNanos == 0 || sentAt - lag.sentAt > 0)) {
                             lag.sentAt = sentAt;

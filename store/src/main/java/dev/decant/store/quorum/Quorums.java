@@ -169,7 +169,7 @@ public final class Quorums {
         }
 
         void listen(Holder holder, CompletableFuture<Answer<A>> call) {
-            call.whenComplete((answer, failure) -> {
+            Async.whenEnded(call, (answer, failure) -> {
                 if (failure == null) {
                     unheardSince.remove(holder.node().name());
                 }
@@ -220,7 +220,7 @@ public final class Quorums {
             this.holders = holders;
             this.ask = ask;
             this.ear = new Ear<>(group.id(), this);
-            quorum.whenComplete((answered, failure) -> ear.poll = null);
+            Async.whenEnded(quorum, (answered, failure) -> ear.poll = null);
         }
 
         void askUpTo(int count) {
@@ -244,10 +244,10 @@ public final class Quorums {
         void askSuccessors() {
             hasLookedAgain = true;
             isLooking = true;
-            groups.fresh(group).thenAccept(now -> {
+            Async.detach(groups.fresh(group).thenAccept(now -> {
                 isLooking = false;
                 askThoseNewIn(now);
-            });
+            }));
         }
 
         void askThoseNewIn(Group now) {
@@ -391,7 +391,8 @@ public final class Quorums {
                 if (reasons.size() == 1 && !quorum.isDone()) {
 
                     // Another may have been replaced and switched off, and then its call only times out.
-                    troubled.watch(quorum, () -> groups.fresh(group).thenAccept(this::askThoseNewIn));
+                    troubled.watch(
+                            quorum, () -> Async.detach(groups.fresh(group).thenAccept(this::askThoseNewIn)));
                 }
             } else if (!quorum.isDone()) {
                 firstAnswerAt = answers.isEmpty() ? loop.nanos() : firstAnswerAt;

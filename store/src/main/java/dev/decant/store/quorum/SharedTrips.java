@@ -1,6 +1,7 @@
 package dev.decant.store.quorum;
 
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ final class SharedTrips<I, R> {
             Function<I, CompletableFuture<R>> resultOf = begin(trip.items);
             for (int i = 0; i < trip.items.size(); i++) {
                 CompletableFuture<R> result = trip.results.get(i);
-                resultOf.apply(trip.items.get(i)).whenComplete((answer, failure) -> {
+                Async.whenEnded(resultOf.apply(trip.items.get(i)), (answer, failure) -> {
                     if (--open[0] == 0) {
                         ended();
                     }

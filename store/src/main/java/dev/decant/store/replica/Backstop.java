@@ -70,7 +70,7 @@ final class Backstop {
             long steps = Math.max(LEAST_STEPS, pages + core.state().shardCount());
             core.after(
                     core.limits().backstopEvery().dividedBy(steps),
-                    () -> core.bestEffort(Async.call(this::step)).thenRun(this::start));
+                    () -> Async.detach(Async.bestEffort(Async.call(this::step)).thenRun(this::start)));
         }
     }
 

@@ -133,7 +133,7 @@ final class BallotKeeper {
     private CompletableFuture<Call.Nothing> finish(List<BallotCalls.Leave> leaves) {
         List<Row> done = leaves.stream().flatMap(it -> it.done().stream()).toList();
         if (!done.isEmpty()) {
-            core.bestEffort(merge(
+            Async.detach(merge(
                     leaves.stream().anyMatch(BallotCalls.Leave::isUrgent)
                             ? WriteQueue.Kind.CLIENT
                             : WriteQueue.Kind.PASSENGER,

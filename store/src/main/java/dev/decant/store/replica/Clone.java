@@ -99,10 +99,10 @@ final class Clone {
     private void watchNeighbours() {
         context.ports().loop().after(context.limits().probeEvery(), () -> {
             if (!hasEnded) {
-                askNeighbours().thenAccept(heard -> {
+                Async.detach(askNeighbours().thenAccept(heard -> {
                     isInTheWay = isAwaited(choosePace(heard));
                     watchNeighbours();
-                });
+                }));
             }
         });
     }

@@ -80,7 +80,7 @@ final class CloneSource {
     private void end(long id) {
         Optional.ofNullable(sessions.remove(id))
                 .filter(it -> it.last == null)
-                .ifPresent(it -> it.snapshot.thenAccept(Snapshot::close));
+                .ifPresent(it -> Async.detach(it.snapshot.thenAccept(Snapshot::close)));
     }
 
     private CompletableFuture<ClonePage> page(PeerCalls.CloneCursor at) {
@@ -99,7 +99,7 @@ final class CloneSource {
                 .thenApply(page -> {
                     if (page.next().isEmpty() && session.last == null) {
                         session.last = page;
-                        session.snapshot.thenAccept(Snapshot::close);
+                        Async.detach(session.snapshot.thenAccept(Snapshot::close));
                     }
                     return page;
                 });

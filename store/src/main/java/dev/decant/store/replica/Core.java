@@ -125,11 +125,6 @@ record Core(
         context.ports().events().record(event, "", detail.isEmpty() ? self().toString() : self() + ": " + detail);
     }
 
-    /** For work that will be tried again anyway. */
-    CompletableFuture<Void> bestEffort(CompletableFuture<?> work) {
-        return Async.bestEffort(work);
-    }
-
     void reportIfBug(Throwable failure) {
         PeriodicTask.reportIfBug(context.ports().events(), "", failure);
     }

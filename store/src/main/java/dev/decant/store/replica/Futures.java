@@ -14,7 +14,7 @@ final class Futures {
 
     /** Ends the second as the first ends, unless something else has ended it by then. */
     static <T> void relay(CompletableFuture<T> from, CompletableFuture<T> to) {
-        from.whenComplete((result, failure) -> {
+        Async.whenEnded(from, (result, failure) -> {
             if (failure == null) {
                 to.complete(result);
             } else {

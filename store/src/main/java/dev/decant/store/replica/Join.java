@@ -144,7 +144,7 @@ final class Join {
                 .thenCompose(meetings::takeAllOf)
                 // Whatever is left until the term is out lengthens the moment in which neither of the two votes.
                 .thenCompose(taken -> Async.forEach(
-                        neighbours, 1, it -> core.bestEffort(ping(it).thenCompose(meetings::takeFillsOf))))
+                        neighbours, 1, it -> Async.bestEffort(ping(it).thenCompose(meetings::takeFillsOf))))
                 .thenCompose(taken -> allVote(neighbours))
                 .thenAccept(vote -> {
                     if (!vote && !isAbandoned) {
@@ -193,7 +193,7 @@ final class Join {
                                         "from " + takeover.predecessor().node().name());
                             }
                         }));
-        core.bestEffort(tried).thenRun(() -> Futures.relay(usual, met));
+        Async.detach(Async.bestEffort(tried).thenRun(() -> Futures.relay(usual, met)));
         return met;
     }
 
@@ -281,7 +281,7 @@ final class Join {
         if (covered.isDone() || others.isEmpty()) {
             return;
         }
-        core.roster().isSiteNewTo(others.get(failures % others.size())).whenComplete((isNew, failure) -> {
+        Async.whenEnded(core.roster().isSiteNewTo(others.get(failures % others.size())), (isNew, failure) -> {
             if (failure != null) {
                 core.reportIfBug(failure);
                 core.after(core.restAfter(failures), () -> endIfSiteIsNew(covered, failures + 1));
@@ -343,7 +343,7 @@ final class Join {
     private void giveUpOnceNeighboursVote(CompletableFuture<Void> covered) {
         core.after(core.limits().probeEvery(), () -> {
             if (!covered.isDone()) {
-                allVote(answers.stream().map(Answer::from).toList()).whenComplete((vote, failure) -> {
+                Async.whenEnded(allVote(answers.stream().map(Answer::from).toList()), (vote, failure) -> {
                     if (failure == null && vote) {
                         covered.completeExceptionally(new Unavailable("its neighbours have just begun to vote"));
                     }

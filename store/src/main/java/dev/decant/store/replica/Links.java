@@ -2,6 +2,7 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.format.Holder;
@@ -145,7 +146,9 @@ final class Links {
                     core.limits().probeEvery().multipliedBy(2 * Long.lowestOneBit(++probes)),
                     core.limits().longestRoundTrip()));
             for (Holder holder : targets.get()) {
-                core.peers().call(holder, PeerCalls.PING, Call.NOTHING, timeout).thenRun(() -> heard(holder, sentAt));
+                Async.detach(core.peers()
+                        .call(holder, PeerCalls.PING, Call.NOTHING, timeout)
+                        .thenRun(() -> heard(holder, sentAt)));
             }
             core.after(core.limits().probeEvery(), this::probe);
         }

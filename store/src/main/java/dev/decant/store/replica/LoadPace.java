@@ -38,7 +38,7 @@ final class LoadPace {
         CompletableFuture<Optional<T>> paced =
                 workers.paced(pace.get(), () -> isTaken.getAndSet(true) ? Optional.empty() : Optional.of(work.get()));
         overtakers.add(overtaker);
-        paced.whenComplete((done, failure) -> {
+        Async.whenEnded(paced, (done, failure) -> {
             overtakers.remove(overtaker);
             if (!isOvertaken[0]) {
                 Futures.relay(paced.thenApply(Optional::orElseThrow), result);
@@ -50,7 +50,7 @@ final class LoadPace {
     void hurryUntil(CompletableFuture<?> end) {
         if (!end.isDone()) {
             hurries++;
-            end.whenComplete((ended, failure) -> hurries--);
+            Async.whenEnded(end, (ended, failure) -> hurries--);
             List.copyOf(overtakers).forEach(Runnable::run);
         }
     }

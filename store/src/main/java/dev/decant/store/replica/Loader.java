@@ -105,7 +105,7 @@ final class Loader {
                     gathered.stream().flatMap(it -> it.pieces.stream()).toList();
             CompletableFuture<Void> loaded = Async.call(() -> new Load(core, workers, watching, pieces, pace).run());
             gathered.forEach(it -> Futures.relay(loaded, it.done));
-            loaded.whenComplete((ignored, failure) -> {
+            Async.whenEnded(loaded, (ignored, failure) -> {
                 line.running--;
                 start(line, pace);
             });

@@ -47,7 +47,8 @@ final class LogTrimmer {
     void start() {
         core.after(
                 lifetime().dividedBy(ROUNDS_IN_A_LIFETIME),
-                () -> core.bestEffort(Async.call(this::dropExpired)).thenRun(this::start));
+                () -> Async.detach(
+                        Async.bestEffort(Async.call(this::dropExpired)).thenRun(this::start)));
     }
 
     /** For other work that reads chunks and then changes them. */
@@ -61,7 +62,7 @@ final class LogTrimmer {
                 core.limits().logBytes(), space.usedBytes() / SHARE_OF_DISK + space.freeBytes() / SHARE_OF_DISK);
         if (!isCutting && core.state().logBytes() > cap) {
             isCutting = true;
-            core.bestEffort(drop(old -> true, cap - cap / 16)).thenRun(() -> isCutting = false);
+            Async.detach(Async.bestEffort(drop(old -> true, cap - cap / 16)).thenRun(() -> isCutting = false));
         }
     }
 

@@ -111,7 +111,7 @@ final class Meetings {
         CompletableFuture<Void> doubled = new CompletableFuture<>();
         Futures.relay(copy(owner.answer, single), doubled);
         int[] looks = {0};
-        core.bestEffort(Async.repeatWhile(
+        Async.detach(Async.repeatWhile(
                 () -> !doubled.isDone(),
                 () -> fills.lacking(other.answer).thenCompose(theirs -> {
                     if (lackingAlsoIn(theirs, single).isEmpty()) {

@@ -103,21 +103,22 @@ final class MissedFills {
         Set<ReplicaId> asked = new HashSet<>();
         int[] rounds = {0};
         returns++;
-        done.thenRun(() -> {
+        Async.detach(done.thenRun(() -> {
             if (--returns == 0) {
                 missed.clear();
             }
-        });
-        core.bestEffort(Async.repeatWhile(() -> !done.isDone() && core.isOpen() && mayLack.getAsBoolean(), () -> {
-                    for (Holder neighbour : core.context().neighbours()) {
-                        if (asked.add(neighbour.id())) {
-                            core.bestEffort(tryToCopy(neighbour, turns, done))
-                                    .thenRun(() -> asked.remove(neighbour.id()));
-                        }
-                    }
-                    return Async.sleep(core.loop(), core.restAfter(rounds[0]++));
-                }))
-                .thenRun(() -> done.complete(null));
+        }));
+        Async.detach(Async.bestEffort(Async.repeatWhile(
+                        () -> !done.isDone() && core.isOpen() && mayLack.getAsBoolean(), () -> {
+                            for (Holder neighbour : core.context().neighbours()) {
+                                if (asked.add(neighbour.id())) {
+                                    Async.detach(Async.bestEffort(tryToCopy(neighbour, turns, done))
+                                            .thenRun(() -> asked.remove(neighbour.id())));
+                                }
+                            }
+                            return Async.sleep(core.loop(), core.restAfter(rounds[0]++));
+                        }))
+                .thenRun(() -> done.complete(null)));
     }
 
     private CompletableFuture<Void> tryToCopy(Holder from, ConcurrencyLimiter turns, CompletableFuture<Void> done) {
@@ -148,7 +149,7 @@ final class MissedFills {
         isLooking = true;
         Set<Shard> shards = new HashSet<>(demanded);
         demanded.clear();
-        withEachNeighbour(neighbour -> lacking(neighbour)
+        Async.detach(withEachNeighbour(neighbour -> lacking(neighbour)
                         .thenAccept(lacking -> beginCopy(
                                 neighbour.from(),
                                 lacking.stream()
@@ -158,7 +159,7 @@ final class MissedFills {
                 .thenRun(() -> core.after(core.limits().retryAfter(), () -> {
                     isLooking = false;
                     lookForDemanded();
-                }));
+                })));
     }
 
     /** One at a time, or each would send the same shard, and in the order in which they answer. */
@@ -168,7 +169,7 @@ final class MissedFills {
         return Async.forEach(
                 neighbours,
                 neighbours.size(),
-                neighbour -> core.bestEffort(core.peers()
+                neighbour -> Async.bestEffort(core.peers()
                         .call(
                                 neighbour,
                                 PeerCalls.PING,
@@ -183,9 +184,9 @@ final class MissedFills {
         if (!isCatchingUp() && differs(id) && watched.add(id)) {
             // Half of the grace passes before the question, since most differences are gone by then.
             Duration half = core.limits().fillGrace().dividedBy(2);
-            core.bestEffort(Async.sleep(core.loop(), half)
+            Async.detach(Async.bestEffort(Async.sleep(core.loop(), half)
                             .thenCompose(slept -> differs(id) ? mend(neighbour, half) : Async.done()))
-                    .thenRun(() -> watched.remove(id));
+                    .thenRun(() -> watched.remove(id)));
         }
     }
 
@@ -219,8 +220,8 @@ final class MissedFills {
                 .filter(it ->
                         !copying.contains(new Copy(it.shard(), true)) && copying.add(new Copy(it.shard(), urgent)))
                 .toList();
-        core.bestEffort(copy(from, due, urgent))
-                .thenRun(() -> due.forEach(it -> copying.remove(new Copy(it.shard(), urgent))));
+        Async.detach(Async.bestEffort(copy(from, due, urgent))
+                .thenRun(() -> due.forEach(it -> copying.remove(new Copy(it.shard(), urgent)))));
     }
 
     CompletableFuture<Void> copy(Holder from, List<ShardRecord> records, boolean urgent) {

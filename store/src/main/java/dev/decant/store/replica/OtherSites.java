@@ -104,8 +104,8 @@ final class OtherSites {
                         .toList(),
                 holder -> links.call(holder, PeerCalls.PING, Call.NOTHING).thenAccept(heard::add)));
         core.after(core.limits().callTimeout().dividedBy(2), () -> asked.complete(null));
-        asked.thenCompose(waited -> Async.forEach(List.copyOf(heard), 1, this::cover))
-                .whenComplete((done, failure) -> {
+        Async.whenEnded(
+                asked.thenCompose(waited -> Async.forEach(List.copyOf(heard), 1, this::cover)), (done, failure) -> {
                     if (failure == null) {
                         covered.complete(null);
                     } else {
@@ -126,11 +126,12 @@ final class OtherSites {
         if (covered.isDone() || !missing.containsKey(site)) {
             return;
         }
-        Async.call(() -> marksOf(site))
-                .thenCompose(marks -> Async.forEach(marks, 1, this::cover)
-                        .thenRun(() -> hasCoveredVoters |=
-                                marks.stream().anyMatch(it -> it.voice().voting())))
-                .whenComplete((done, failure) -> {
+        Async.whenEnded(
+                Async.call(() -> marksOf(site))
+                        .thenCompose(marks -> Async.forEach(marks, 1, this::cover)
+                                .thenRun(() -> hasCoveredVoters |=
+                                        marks.stream().anyMatch(it -> it.voice().voting()))),
+                (done, failure) -> {
                     if (failure != null) {
                         core.reportIfBug(failure);
                         missing.replace(site, " (" + Async.cause(failure).getMessage() + ")");

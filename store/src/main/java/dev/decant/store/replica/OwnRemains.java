@@ -96,7 +96,7 @@ final class OwnRemains {
         return Async.forEach(near, 1, follower::catchUp)
                 .thenCompose(heard -> Async.map(
                         far,
-                        it -> core.bestEffort(core.peers()
+                        it -> Async.bestEffort(core.peers()
                                 .call(
                                         it,
                                         PeerCalls.PING,

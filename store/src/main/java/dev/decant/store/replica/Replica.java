@@ -140,17 +140,18 @@ public final class Replica {
 
         void begin() {
             Roster roster = context.roster();
-            Async.call(() -> context.ports()
-                            .disks()
-                            .open(
-                                    roster.cluster(),
-                                    context.self().id(),
-                                    roster.group().cold(),
-                                    this::fail))
-                    .thenApply(raw -> disk = new GuardedDisk(raw, loop, this::fail))
-                    .whenComplete((guarded, failure) -> opened.complete(null))
-                    .thenCompose(this::load)
-                    .whenComplete((loaded, failure) -> {
+            Async.whenEnded(
+                    Async.call(() -> context.ports()
+                                    .disks()
+                                    .open(
+                                            roster.cluster(),
+                                            context.self().id(),
+                                            roster.group().cold(),
+                                            this::fail))
+                            .thenApply(raw -> disk = new GuardedDisk(raw, loop, this::fail))
+                            .whenComplete((guarded, failure) -> opened.complete(null))
+                            .thenCompose(this::load),
+                    (loaded, failure) -> {
                         if (failure == null) {
                             return;
                         }
@@ -231,8 +232,8 @@ public final class Replica {
             if (!isEnding) {
                 failedClones++;
                 trouble = "catching up: its copy of a neighbour was cut short: " + why;
-                end(() -> Async.bestEffort(Async.call(
-                        () -> context.ports().disks().setAside(context.self().id()))));
+                Async.detach(end(() -> Async.bestEffort(Async.call(
+                        () -> context.ports().disks().setAside(context.self().id())))));
                 openAgain();
             }
         }
@@ -253,7 +254,7 @@ public final class Replica {
         }
 
         void openAgain() {
-            end().thenRun(() -> loop.after(rest(), Replica.this::open));
+            Async.detach(end().thenRun(() -> loop.after(rest(), Replica.this::open)));
         }
 
         CompletableFuture<Void> end() {
@@ -283,8 +284,8 @@ public final class Replica {
                         + failure.getMessage();
                 record(Event.REPLICA_SET_ASIDE, trouble);
                 // If that fails, the damage is met again.
-                end(() -> Async.bestEffort(Async.call(
-                        () -> context.ports().disks().setAside(context.self().id()))));
+                Async.detach(end(() -> Async.bestEffort(Async.call(
+                        () -> context.ports().disks().setAside(context.self().id())))));
             } else {
                 hasFailed = true;
                 trouble = switch (failure.kind()) {

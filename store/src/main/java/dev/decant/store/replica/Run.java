@@ -102,7 +102,7 @@ final class Run implements LocalReplica {
             fills.copyAfterAKill();
         }
         // Streams beside the first attempt would only fetch the same rows twice more.
-        vote.joinIfNeeded().thenRun(() -> core.after(Duration.ZERO, this::watchRoster));
+        Async.detach(vote.joinIfNeeded().thenRun(() -> core.after(Duration.ZERO, this::watchRoster)));
     }
 
     private void watchRoster() {

@@ -205,7 +205,7 @@ final class StreamSender {
             isDue = false;
             isWanted = false;
             isReading = true;
-            read(sent, site, latest.bare(), latest.mostEntries()).whenComplete((batch, failure) -> {
+            Async.whenEnded(read(sent, site, latest.bare(), latest.mostEntries()), (batch, failure) -> {
                 isReading = false;
                 if (failure != null) {
                     end(Async.cause(failure));

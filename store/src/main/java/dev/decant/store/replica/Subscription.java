@@ -262,13 +262,13 @@ final class Subscription {
             isUseless = heardAt - usefulAt > silence.toNanos();
             adopted.thenRun(this::applied).exceptionally(this::fail);
             // A stream that stood still during a comparison would find the log trimmed again, and need the next.
-            (compared.isDone() || applying > MOST_UNADOPTED ? adopted : batch.stored())
+            Async.detach((compared.isDone() || applying > MOST_UNADOPTED ? adopted : batch.stored())
                     .thenCompose(done -> probed)
                     .thenCompose(done -> pace.credit())
                     .thenRun(() -> {
                         credit--;
                         grantCredit();
-                    });
+                    }));
             owner.heard(answer);
             Optional<List<String>> before = senderHears;
             senderHears = Optional.of(answer.body().standing().hears());
@@ -322,7 +322,7 @@ final class Subscription {
             }
             if (isLagging()) {
                 // If the lag has ended, the batches that are still on their slow way must not hold up the later ones.
-                probe();
+                Async.detach(probe());
             }
             core.within(Duration.ofNanos(left <= 0 ? usual : Math.min(left, usual)), this::watch);
         }

@@ -32,14 +32,14 @@ record Takeover(Core core, Meetings meetings, Holder predecessor) {
 
     private CompletableFuture<Meetings.Met> meetAny(List<Holder> neighbours) {
         CompletableFuture<Meetings.Met> witness = new CompletableFuture<>();
-        Async.map(
+        Async.detach(Async.map(
                         neighbours,
-                        it -> core.bestEffort(meetings.meet(it).thenAccept(met -> {
+                        it -> Async.bestEffort(meetings.meet(it).thenAccept(met -> {
                             if (met.votes() && met.answer().body().replaced().isPresent()) {
                                 witness.complete(met);
                             }
                         })))
-                .thenRun(() -> witness.completeExceptionally(new Unavailable("no neighbour votes")));
+                .thenRun(() -> witness.completeExceptionally(new Unavailable("no neighbour votes"))));
         return witness;
     }
 

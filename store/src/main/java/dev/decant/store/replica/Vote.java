@@ -114,7 +114,7 @@ final class Vote {
         core.disk().vouch(Tagged.encode(new Note(term, true)));
         joinedIn = term;
         if (core.state().terms().signs().isPresent()) {
-            core.bestEffort(core.queue().submit(Commit::dropLossSigns));
+            Async.detach(core.queue().submit(Commit::dropLossSigns));
         }
     }
 
@@ -136,7 +136,7 @@ final class Vote {
                         if (isNews) {
                             // That neighbour may be the one for which this replica's own join has been waiting.
                             failures = 0;
-                            joinIfNeeded();
+                            Async.detach(joinIfNeeded());
                         }
                         return answerTo(announce);
                     });
@@ -199,14 +199,15 @@ final class Vote {
         int seat = core.self().seat();
         Term known = neighbour.terms().get(seat);
         if (neighbour.seat() != seat && known.isAfter(latestOfOwnSeat())) {
-            core.queue().submit(commit -> commit.learn(seat, known)).thenRun(this::joinIfNeeded);
+            Async.detach(
+                    core.queue().submit(commit -> commit.learn(seat, known)).thenCompose(learnt -> joinIfNeeded()));
         }
         // One that has taken its seat over may never have announced itself here.
         if (isVoting()
                 && neighbour.voting()
                 && neighbour.seat() != seat
                 && neighbour.term().isAfter(core.state().terms().known().get(neighbour.seat()))) {
-            core.bestEffort(core.queue().submit(commit -> commit.learn(neighbour.seat(), neighbour.term())));
+            Async.detach(core.queue().submit(commit -> commit.learn(neighbour.seat(), neighbour.term())));
         }
     }
 
@@ -217,7 +218,7 @@ final class Vote {
         }
         if (core.roster().isRemoved()) {
             // Its neighbours' joins still need an answer in its latest term.
-            return core.bestEffort(Async.call(this::goAboveRefusal));
+            return Async.bestEffort(Async.call(this::goAboveRefusal));
         }
         isJoining = true;
         long number = ++attempts;
@@ -243,7 +244,7 @@ final class Vote {
                     if (!isVoting()) {
                         core.after(core.restAfter(failures++), () -> {
                             if (attempts == number) {
-                                joinIfNeeded();
+                                Async.detach(joinIfNeeded());
                             }
                         });
                     }

@@ -255,7 +255,7 @@ final class WriteQueue {
     private void track(CompletableFuture<?> done) {
         long number = tracked++;
         unfinished.put(number, done);
-        done.whenComplete((result, failure) -> unfinished.remove(number));
+        Async.whenEnded(done, (result, failure) -> unfinished.remove(number));
     }
 
     private Lane lane(Kind kind) {
@@ -326,7 +326,7 @@ final class WriteQueue {
         isPumping = true;
         while (!isBusy && disk.isOpen() && (isSyncDue() || !betweenSyncs.isEmpty())) {
             isBusy = true;
-            Async.call(this::takeTurn).whenComplete((ignored, failure) -> {
+            Async.whenEnded(Async.call(this::takeTurn), (ignored, failure) -> {
                 if (failure != null) {
                     // The pending rows have changes that the disk may lack, so nothing more may be merged into them.
                     PeriodicTask.reportIfBug(context.ports().events(), "", failure);

@@ -86,7 +86,7 @@ final class Carrier {
                         return carried.outcome;
                     }));
             purging.put(shard, purge);
-            purge.whenComplete((outcome, failure) -> purging.remove(shard));
+            Async.whenEnded(purge, (outcome, failure) -> purging.remove(shard));
         }
         return purge;
     }
@@ -219,7 +219,7 @@ final class Carrier {
     /** The next carry may be from a neighbour, and each of them carries before it is purged. */
     private void share(Receipt receipt) {
         keep(receipt);
-        Async.bestEffort(bench.quorums()
+        Async.detach(bench.quorums()
                 .groups()
                 .group(receipt.from().group())
                 .thenCompose(group -> Async.map(

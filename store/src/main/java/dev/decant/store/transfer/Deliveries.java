@@ -76,8 +76,9 @@ final class Deliveries {
                 .toList();
         Delivery delivery = new Delivery(prompt.size() >= to.needed() ? prompt : to.holders(), to.needed());
         List.copyOf(delivery.awaited)
-                .forEach(holder -> Async.call(() -> send.apply(holder).thenApply(taken -> true))
-                        .whenComplete((taken, failure) -> delivery.heard(holder, failure)));
+                .forEach(holder -> Async.whenEnded(
+                        Async.call(() -> send.apply(holder).thenApply(taken -> true)),
+                        (taken, failure) -> delivery.heard(holder, failure)));
         return delivery.done;
     }
 

@@ -67,7 +67,7 @@ final class ErrandDesk {
             Errand errand = new Errand(site);
             open.put(ticket, errand);
             errand.outcome = Async.call(() -> work.apply(request, errand::isWanted));
-            errand.outcome.whenComplete((outcome, failure) -> {
+            Async.whenEnded(errand.outcome, (outcome, failure) -> {
                 errand.waiter.complete(null);
                 loop.after(errand.patience(), () -> open.remove(ticket));
             });

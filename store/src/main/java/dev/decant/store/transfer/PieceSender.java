@@ -113,7 +113,8 @@ final class PieceSender {
     private CompletableFuture<TransferCalls.Taken> takenKeys(TransferCalls.Receivers to, KeySpan rest) {
         TransferCalls.AskTaken ask = new TransferCalls.AskTaken(to.shard(), rest.from(), rest.to());
         CompletableFuture<TransferCalls.Taken> first = new CompletableFuture<>();
-        Async.map(
+        Async.whenEnded(
+                Async.map(
                         to.holders(),
                         holder -> Async.bestEffort(bench.quorums()
                                 .peers()
@@ -122,8 +123,8 @@ final class PieceSender {
                                         TransferCalls.TAKEN,
                                         ask,
                                         bench.limits().callTimeout())
-                                .thenAccept(answer -> first.complete(answer.body()))))
-                .whenComplete((asked, failure) -> first.complete(TransferCalls.Taken.NONE));
+                                .thenAccept(answer -> first.complete(answer.body())))),
+                (asked, failure) -> first.complete(TransferCalls.Taken.NONE));
         return first;
     }
 
