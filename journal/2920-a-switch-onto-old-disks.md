@@ -21,4 +21,4 @@ If two replicas of a target join anew within a switch, its shards there wait for
 
 **Not covered.** Servers and movers of earlier releases neither check nor write proofs. Exports of a retired site or a deleted table are not checked, nor is any table before an upgrade from Cassandra has ended.
 
-**Tests.** The stories `old-disks-at-the-switch`, which was expected to fail in `AssumptionsTest`, `old-disks-from-amid-the-switch` and `old-disks-beside-a-retained-copy`.
+**Tests.** The stories `old-disks-at-the-switch`, which was expected to fail in `AssumptionsTest`, `old-disks-from-amid-the-switch` and `old-disks-beside-a-retained-copy`. The case `old-disks-after-a-switch` shows it on real processes, and fails on 5c2396e1.

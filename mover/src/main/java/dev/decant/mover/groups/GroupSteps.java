@@ -103,8 +103,19 @@ public final class GroupSteps implements StepWork {
                 .filter(it -> incarnation.markerFloor() != 0
                         && !task.order().rank().made(it)
                         && !sources(incarnation).contains(it))
-                .map(new MarkedCopies(copies.replicas())::hasLostMarkers)
+                .map(this::hasLostMarkers)
                 .orElseGet(() -> CompletableFuture.completedFuture(false));
+    }
+
+    /** Not if they are only slow to come from another site. */
+    private CompletableFuture<Boolean> hasLostMarkers(Storage copy) {
+        MarkedCopies marked = new MarkedCopies(copies.replicas());
+        return marked.adopt(copy, settings.sites())
+                .thenCompose(adopted -> marked.hasLostMarkers(copy))
+                .thenCompose(lacks -> lacks
+                        ? Async.map(settings.sites(), site -> passBarrier(List.of(copy), site))
+                                .thenCompose(passed -> marked.hasLostMarkers(copy))
+                        : CompletableFuture.completedFuture(false));
     }
 
     @Override

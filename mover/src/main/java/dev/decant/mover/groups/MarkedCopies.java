@@ -6,6 +6,7 @@ import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.documents.LostWrites;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
@@ -13,8 +14,11 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.TakenBaseline;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +38,33 @@ record MarkedCopies(Replicas replicas) {
                                 1,
                                 had,
                                 false))));
+    }
+
+    /** A site that was added since has taken no part in a collection, so it goes by the proof of one that has. */
+    CompletableFuture<Void> adopt(Storage copy, List<String> remaining) {
+        return ShardProof.rowsUnder("", replicas.store().metadata(), partitionOf(copy.id()))
+                .thenCompose(rows -> {
+                    Map<String, MetadataRow> lacking = new TreeMap<>();
+                    rows.stream()
+                            .sorted(Comparator.comparing(it -> remaining.contains(siteOf(it))))
+                            .forEach(it -> lacking.put(
+                                    replicas.site()
+                                            + it.key().substring(siteOf(it).length()),
+                                    it));
+                    rows.forEach(it -> lacking.remove(it.key()));
+                    return Async.forEach(
+                            List.copyOf(lacking.entrySet()),
+                            Copies.SHARDS_AT_ONCE,
+                            it -> write(new ShardProof(
+                                    it.getKey(),
+                                    1,
+                                    ShardProof.of(it.getValue(), false).had(),
+                                    false)));
+                });
+    }
+
+    private static String siteOf(MetadataRow row) {
+        return row.key().substring(0, row.key().indexOf(' '));
     }
 
     /** @param copy its id */
