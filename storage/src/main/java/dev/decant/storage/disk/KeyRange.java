@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.store.port.Disk.Column;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.Range;
@@ -27,6 +31,7 @@ import org.rocksdb.Status;
 /** The keys of a column from {@code from} up to, and without, {@code to}. */
 record KeyRange(Column column, byte[] from, byte[] to) {
     private static final long SAMPLE_BYTES = 1 << 20;
+    private static final double USUAL_EXPANSION = 3;
 
     /** A row's storage, its kind and its hash. */
     private static final int BYTES_UP_TO_KEY = 25;
@@ -165,7 +170,31 @@ record KeyRange(Column column, byte[] from, byte[] to) {
         long fromFiles = read.get() - sample.bufferedBytes(database);
         long inFiles = sample.fileBytes(database);
         double expansion = inFiles == 0 || fromFiles < SAMPLE_BYTES / 16 ? 1 : (double) fromFiles / inFiles;
-        return Math.max(read.get(), (long) (expansion * fileBytes(database)) + bufferedBytes(database));
+        long stored = fileBytes(database);
+        long unpacked = (long) (expansion * stored);
+        if (expansion > USUAL_EXPANSION) {
+            unpacked = Math.min(unpacked, stored + savedInItsFiles(database));
+        }
+        return Math.max(read.get(), unpacked + bufferedBytes(database));
+    }
+
+    /**
+     * A sample may be two rows. But compression cannot have saved more of the range than of the files that it lies in. This lists all
+     * files, as RocksDB's Java call for those of a range returns the wrong object.
+     */
+    private long savedInItsFiles(Database database) {
+        return database.use(rocks -> {
+            Set<Path> its = rocks.getColumnFamilyMetaData(database.handle(column)).levels().stream()
+                    .flatMap(level -> level.files().stream())
+                    .filter(this::overlaps)
+                    .map(file -> Path.of(file.fileName()).getFileName())
+                    .collect(Collectors.toSet());
+            return rocks.getPropertiesOfAllTables(database.handle(column)).entrySet().stream()
+                    .filter(file -> its.contains(Path.of(file.getKey()).getFileName()))
+                    .map(Map.Entry::getValue)
+                    .mapToLong(file -> Math.max(0, file.getRawKeySize() + file.getRawValueSize() - file.getDataSize()))
+                    .sum();
+        });
     }
 
     /** Writes its files again. False if a hold, or the closing, has cut it short. */

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -257,6 +258,23 @@ class RocksDisksTest {
         await(disk.ingest(List.of(disk.stage(Rows.entries("c", 17_000)))));
 
         assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("a"), Rows.LAST)).isBetween(19_100_000L, 21_100_000L);
+    }
+
+    @Test
+    void norDoTheyIfOnlyTheyCompress() {
+        RocksDisk disk = machine.open();
+        Random random = new Random(1);
+        byte[] noise = new byte[37_500];
+        for (int i = 0; i < 2; i++) {
+            await(disk.write(Rows.put("a" + i, "0".repeat(600_000))));
+        }
+        for (int i = 0; i < 100; i++) {
+            random.nextBytes(noise);
+            await(disk.write(Rows.put("b" + i, Base64.getEncoder().encodeToString(noise))));
+        }
+        disk.database().flush();
+
+        assertThat(disk.sizeOf(Column.ROWS, Rows.bytes("a"), Rows.LAST)).isBetween(5_900_000L, 6_500_000L);
     }
 
     @ParameterizedTest
