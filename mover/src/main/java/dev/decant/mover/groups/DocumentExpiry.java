@@ -9,10 +9,10 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.documents.TableViews;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.rounds.Rounds;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.row.Amendments;
@@ -28,13 +28,17 @@ import dev.decant.store.call.DeadlineCalls;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Expiring;
 import dev.decant.store.format.Holder;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,7 +50,21 @@ public final class DocumentExpiry {
     private static final int ROUNDS_AT_ONCE = 256;
     private static final int SHARDS_AT_ONCE = 16;
 
+    /** Once a route's failed rounds have held their turns for so long in all, it waits for the next sweep. */
+    private static final Duration MOST_WASTED = Duration.ofSeconds(1);
+
     private record Work(int site, long group) {}
+
+    /** The groups that the expiry of a table's key needs, one in each live storage. */
+    private record Route(TableRef table, List<Long> groups) {
+        static Route of(TableRef table, TableView view, Key key) {
+            return new Route(
+                    table,
+                    view.live().stream()
+                            .map(it -> it.runs().get(it.runOf(key.hash())).group())
+                            .toList());
+        }
+    }
 
     private final Ports ports;
     private final Settings settings;
@@ -133,14 +151,14 @@ public final class DocumentExpiry {
     }
 
     private CompletableFuture<?> sweep(long group, Amendments.Deadline passed) {
-        Set<TableRef> failed = new HashSet<>();
+        Map<Route, Long> wasted = new HashMap<>();
         return store.directory()
                 .usedBy(group, settings.site())
                 .thenCompose(holders -> dueShards(holders, 0, passed))
                 .thenCompose(due -> Async.forEach(
                         due.body().shards(),
                         SHARDS_AT_ONCE,
-                        shard -> reported(expire(due.from(), shard, passed, failed))));
+                        shard -> reported(expire(due.from(), shard, passed, wasted))));
     }
 
     private void close(long epoch) {
@@ -172,7 +190,7 @@ public final class DocumentExpiry {
 
     /** A copy that is only retained keeps its documents. If it comes back, it is given their markers. */
     private CompletableFuture<?> expire(
-            Holder holder, DeadlineCalls.DueShard due, Amendments.Deadline passed, Set<TableRef> failed) {
+            Holder holder, DeadlineCalls.DueShard due, Amendments.Deadline passed, Map<Route, Long> wasted) {
         return views.hold(TableRef.named(due.table())).thenCompose(held -> {
             TableRef table = TableRef.of(due.table(), held.view().incarnation());
             boolean isLive = held.view().live().stream()
@@ -185,14 +203,18 @@ public final class DocumentExpiry {
                                     DeadlineCalls.KEYS,
                                     new DeadlineCalls.AskKeys(due.shard(), next.remove(0), passed.count()))
                             .thenCompose(page -> {
-                                page.body().next().ifPresent(next::add);
-                                return expire(table, page.body(), passed, failed);
+                                Function<Key, Route> routeOf = key -> Route.of(table, held.view(), key);
+                                if (page.body().keys().isEmpty()
+                                        || page.body().keys().stream()
+                                                .anyMatch(key -> isOpen(routeOf.apply(key), wasted))) {
+                                    page.body().next().ifPresent(next::add);
+                                }
+                                return forEach(page.body(), key -> expire(routeOf.apply(key), key, passed, wasted));
                             }));
         });
     }
 
-    private CompletableFuture<Void> expire(
-            TableRef table, DeadlineCalls.DueKeys due, Amendments.Deadline passed, Set<TableRef> failed) {
+    private CompletableFuture<Void> forEach(DeadlineCalls.DueKeys due, Function<Key, CompletableFuture<Void>> round) {
         return Async.forEach(
                 IntStream.range(0, due.keys().size()).boxed().toList(),
                 ROUNDS_AT_ONCE,
@@ -201,24 +223,24 @@ public final class DocumentExpiry {
                                         ? Long.MAX_VALUE
                                         : due.bytes().get(i))
                         .getValue()
-                        .pass(() -> expire(table, due.keys().get(i), passed, failed)));
+                        .pass(() -> round.apply(due.keys().get(i))));
     }
 
-    /**
-     * One damaged row must not keep all later ones from expiring. After any other failure the table waits for the next sweep, or each of
-     * its rounds would hold a turn of all tables' until it timed out.
-     */
-    private CompletableFuture<Void> expire(TableRef table, Key key, Amendments.Deadline passed, Set<TableRef> failed) {
-        if (failed.contains(table)) {
-            return failedFuture(new Unavailable("an earlier expiry in table " + table.name() + " has failed"));
+    private static boolean isOpen(Route route, Map<Route, Long> wasted) {
+        return wasted.getOrDefault(route, 0L) < MOST_WASTED.toNanos();
+    }
+
+    /** One key that fails must not keep later ones from expiring, nor may a silent group's rounds each hold a turn until they time out. */
+    private CompletableFuture<Void> expire(Route route, Key key, Amendments.Deadline passed, Map<Route, Long> wasted) {
+        if (!isOpen(route, wasted)) {
+            return Async.done();
         }
-        return rounds.expire(table, key, passed).thenAccept(expired -> {}).exceptionallyCompose(failure -> {
-            if (Async.cause(failure) instanceof CorruptRow) {
-                return Async.done();
+        long began = ports.loop().nanos();
+        return reported(rounds.expire(route.table, key, passed).whenComplete((expired, failure) -> {
+            if (failure != null && !(Async.cause(failure) instanceof CorruptRow)) {
+                wasted.merge(route, ports.loop().nanos() - began, Long::sum);
             }
-            failed.add(table);
-            return failedFuture(failure);
-        });
+        }));
     }
 
     /** The next sweep tries again. A refusal means that the table has gone. */
