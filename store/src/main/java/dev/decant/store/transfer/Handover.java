@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -110,15 +111,16 @@ final class Handover {
                             }
                             return rows;
                         })
-                        .thenCompose(rows -> rows.stream().anyMatch(it -> it.isRootedUpTo(doubtedUpTo))
-                                ? writeDoubting(rows)
-                                : write(rows)));
+                        .thenCompose(this::writeLogged));
     }
 
-    private CompletableFuture<Void> writeDoubting(List<Row> rows) {
-        return write(rows.stream().filter(it -> !it.isRootedUpTo(doubtedUpTo)).toList())
-                .thenCompose(written -> writeIfLacking(
-                        rows.stream().filter(it -> it.isRootedUpTo(doubtedUpTo)).toList()));
+    /** A shard that was never filled here, as in a new site, has logged its whole past. Feeds would report all of that again. */
+    private CompletableFuture<Void> writeLogged(List<Row> rows) {
+        boolean wasNeverFilled = snapshot.shard(carry.from()).table().isEmpty();
+        Predicate<Row> isCompared = row -> wasNeverFilled || row.isRootedUpTo(doubtedUpTo);
+        return write(rows.stream().filter(isCompared.negate()).toList())
+                .thenCompose(written ->
+                        writeIfLacking(rows.stream().filter(isCompared).toList()));
     }
 
     CompletableFuture<Void> whatIsLacking() {
