@@ -221,12 +221,13 @@ paths:
     get:
       tags: [Feeds]
       operationId: listFeeds
+      parameters: [{name: generationOf, in: query, description: "A feed's name, whose `generation` is then given too.", schema: {type: string}}]
       summary: List this site's feeds
       x-role: reader
       responses:
         "200":
           description: Those of which the token may read some tables.
-          content: {application/json: {schema: {type: object, required: [feeds], properties: {feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}}}}}
+          content: {application/json: {schema: {type: object, required: [feeds], properties: {generation: {type: integer}, feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}}}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -235,6 +236,7 @@ paths:
     put:
       tags: [Feeds]
       operationId: createFeed
+      parameters: [{name: generation, in: query, description: "As the list gave it. With it, a call that arrives after the feed's deletion gets `409 feed-deleted`.", schema: {type: integer, minimum: 0}}]
       summary: Create a feed
       description: It covers writes from now on, also in future tables. A repeat changes nothing, and gets `409` with another prefix.
       x-role: operator
@@ -1620,6 +1622,7 @@ components:
         - {const: too-few-replicas, title: "409", description: A group with fewer than three replicas in a site cannot be drained.}
         - {const: node-is-up, title: "409", description: Only a node that is drained or down can be removed.}
         - {const: last-copy, title: "409", description: The node may have the last copy of an acknowledged write.}
+        - {const: feed-deleted, title: "409", description: It has been deleted since that generation.}
         - {const: feed-exists, title: "409", description: It is there with another prefix.}
         - {const: too-many-feeds, title: "409", description: "The site has 1,000 already."}
         - {const: feed-expired, title: "410", description: "The logs no longer reach back to it. Delete it, create it again, and then scan its tables."}

@@ -1,6 +1,7 @@
 package dev.decant.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -59,9 +60,19 @@ public final class Feeds {
         this.pages = new FeedPages(transport);
     }
 
-    /** It covers the writes from now on to all tables whose names begin so, future ones too. Harmless to repeat. */
+    /**
+     * It covers the writes from now on to all tables whose names begin so, future ones too. Harmless to repeat. It sends the name's
+     * generation, so that a late try does not bring back a feed that has been deleted.
+     */
     public Call<Feed> create(String name, String tablePrefix) {
-        return transport.call(Request.put("feeds", name).body(Map.of("tablePrefix", tablePrefix)), Feed.class);
+        record Seen(@Nullable Long generation) {}
+        Request creation = Request.put("feeds", name).body(Map.of("tablePrefix", tablePrefix));
+        return EarlierServers.orElse(
+                        transport.call(Request.get("feeds").query("generationOf", name), Seen.class),
+                        () -> completedFuture(new Seen(null)))
+                .flatMap(seen -> EarlierServers.orElse(
+                        transport.call(creation.query("generation", seen.generation()), Feed.class),
+                        transport.call(creation, Feed.class)));
     }
 
     public Call<List<Feed>> list() {

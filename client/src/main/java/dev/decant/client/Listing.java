@@ -1,7 +1,6 @@
 package dev.decant.client;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
@@ -68,12 +67,7 @@ public final class Listing<T> implements Iterable<T> {
         if (plain == null) {
             return page(request, cursor);
         }
-        return () -> Chain.recover(
-                page(request, cursor).async(),
-                failure -> requireNonNullElse(failure.getCause(), failure) instanceof DecantException.Refused refused
-                                && refused.code().equals("invalid-query")
-                        ? page(plain, cursor).async()
-                        : CompletableFuture.failedFuture(failure));
+        return EarlierServers.orElse(page(request, cursor), page(plain, cursor));
     }
 
     private Call<Page<T>> page(Request asked, @Nullable String cursor) {

@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.feeds.Feed;
@@ -9,9 +10,13 @@ import dev.decant.operations.feeds.FeedPage;
 import dev.decant.operations.feeds.FeedPosition;
 import dev.decant.operations.feeds.FeedProgress;
 import dev.decant.operations.feeds.FeedQuery;
+import dev.decant.operations.feeds.Feeds;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Overloaded;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
@@ -20,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +109,56 @@ class FeedsTest {
             assertThat(world.await(progress.of("hot", acked.group())).get("all").covers(acked.vector()))
                     .isEqualTo(scope.isEmpty());
         }
+    }
+
+    @Test
+    void aTableWhoseMirrorIsSilentHoldsUpNoOtherOfItsGroup() {
+        world.await(server.ask(role -> role.tables().create("hot2", "hot", 16, Optional.empty(), "test")));
+        Feed feed = feedOf("hot");
+        MoveRequest held = new MoveRequest(
+                Optional.of("cold"), Optional.empty(), new Order.Terms(Duration.ZERO, true, 0, ""), Optional.empty());
+        put("hot", "stuck", 1);
+        world.runFor(Duration.ofMinutes(1));
+        world.await(server.ask(role -> role.moves().start(TableRef.named("hot"), held, "test")));
+        world.runFor(Duration.ofMinutes(1));
+        world.nodes()
+                .nodesOf("cold", 0)
+                .forEach(it -> it.machine().pause(Duration.ofMinutes(10).toNanos()));
+        List<String> keys = IntStream.range(0, 250).mapToObj(it -> "k" + it).toList();
+        keys.forEach(key -> put("hot2", key, 1));
+
+        assertThat(consume(feed)).containsExactlyInAnyOrderElementsOf(keys);
+        assertThatThrownBy(() -> world.await(read(feed))).hasRootCauseInstanceOf(Unavailable.class);
+        world.runFor(Duration.ofMinutes(11));
+        assertThat(consume(feed)).containsExactly("stuck");
+        assertThat(world.await(read(feed)).isCaughtUp()).isTrue();
+    }
+
+    @Test
+    void aLateTryOfACreationDoesNotReviveADeletedFeed() {
+        Feeds feeds = server.role().feeds();
+        long seen = world.await(feeds.generationOf("f"));
+        Feed first = world.await(feeds.create("f", "", seen, () -> {}));
+        assertThat(world.await(feeds.create("f", "", seen, () -> {}))).isEqualTo(first);
+        world.await(feeds.delete("f", any -> true));
+
+        assertThatThrownBy(() -> world.await(feeds.create("f", "", seen, () -> {})))
+                .hasMessageContaining("has been deleted");
+        assertThat(world.await(feeds.list())).isEmpty();
+        Feed anew = world.await(feeds.create("f", "", world.await(feeds.generationOf("f")), () -> {}));
+        assertThat(world.await(feeds.list())).containsExactly(anew);
+    }
+
+    /** The keys that a dozen calls give, some of which may fail. */
+    private Set<String> consume(Feed feed) {
+        Set<String> keys = new TreeSet<>();
+        for (int calls = 0; calls < 12; calls++) {
+            world.await(Async.bestEffort(read(feed).thenCompose(page -> {
+                page.changes().forEach(it -> keys.add(it.row().key().text()));
+                return server.ask(role -> role.feeds().acknowledge(feed, page.ack()));
+            })));
+        }
+        return keys;
     }
 
     /** Of a new table that is named as its placement. */

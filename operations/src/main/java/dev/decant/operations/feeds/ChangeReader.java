@@ -1,6 +1,7 @@
 package dev.decant.operations.feeds;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableRef;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -38,21 +38,31 @@ final class ChangeReader {
     /** What is read for one group at a time. If its entries' rows are larger, it takes fewer. */
     private static final long BYTES_AT_ONCE = 1 << 20;
 
-    /** Is shown each entry's position in turn, with its change if it has one. It says false if it has no room for that. */
-    interface Taker extends BiPredicate<LogVector, Optional<FeedPage.Changed>> {}
+    interface Taker {
+        /** Is shown each entry's position in turn, with its change if it has one. It says false if it has no room for that. */
+        boolean take(LogVector entry, Optional<FeedPage.Changed> change);
 
-    private record Entry(Shard shard, RowHead head, LogVector position) {}
+        /** Such an entry has no change. */
+        boolean hasHad(LogVector entry, String storage);
+
+        /** Whether it goes on without the changes of a storage that cannot be read. */
+        boolean passesOver(String storage);
+    }
+
+    private record Entry(Shard shard, RowHead head, LogVector position, boolean isNews) {}
 
     private record Place(Shard shard, Key key) {}
 
     private final LoggedTables tables;
     private final Documents documents;
     private final GroupLogs logs;
+    private final FailingShards failing;
 
     /** Any read may turn out to be of the largest documents. */
     private final ConcurrencyLimiter reads = new ConcurrencyLimiter(() -> TABLES_AT_ONCE);
 
-    ChangeReader(LoggedTables tables, Documents documents, GroupLogs logs) {
+    ChangeReader(LoggedTables tables, Documents documents, GroupLogs logs, FailingShards failing) {
+        this.failing = failing;
         this.tables = tables;
         this.documents = documents;
         this.logs = logs;
@@ -61,8 +71,10 @@ final class ChangeReader {
     /** Says whether all of the page's entries were taken. */
     CompletableFuture<Boolean> read(Answer<LogCalls.Entries> page, String scope, Taker taker) {
         Reading reading = new Reading(page, scope, taker);
-        return Async.repeatWhile(() -> reading.hasRoom && reading.taken < reading.entries.size(), reading::readSome)
-                .thenApply(ended -> reading.hasRoom);
+        return Async.repeatWhile(
+                        () -> reading.hasRoom && !reading.hasMetFailure && reading.taken < reading.entries.size(),
+                        reading::readSome)
+                .thenApply(ended -> reading.hasRoom && reading.taken == reading.entries.size());
     }
 
     private static List<Key> keysOf(Stream<RowHead> heads) {
@@ -80,14 +92,21 @@ final class ChangeReader {
         long bytes;
         boolean hasRoom = true;
 
+        /** It then ends early, as each of a page's shards might take a timeout. */
+        boolean hasMetFailure;
+
         Reading(Answer<LogCalls.Entries> page, String scope, Taker taker) {
             this.scope = scope;
             this.source = page;
             this.taker = taker;
             for (LogCalls.Series series : page.body().series()) {
                 for (int i = 0; i < series.heads().size(); i++) {
+                    LogVector position = LogVector.of(series.log(), series.first() + i);
                     entries.add(new Entry(
-                            series.shard(), series.heads().get(i), LogVector.of(series.log(), series.first() + i)));
+                            series.shard(),
+                            series.heads().get(i),
+                            position,
+                            !taker.hasHad(position, series.shard().storage())));
                 }
             }
         }
@@ -95,22 +114,21 @@ final class ChangeReader {
         CompletableFuture<Void> readSome() {
             List<Entry> some = entries.subList(taken, Math.min(entries.size(), taken + atOnce));
             Map<Shard, List<RowHead>> byShard = new LinkedHashMap<>();
-            some.forEach(it -> byShard.computeIfAbsent(it.shard, first -> new ArrayList<>())
-                    .add(it.head));
+            some.stream()
+                    .filter(Entry::isNews)
+                    .forEach(it -> byShard.computeIfAbsent(it.shard, first -> new ArrayList<>())
+                            .add(it.head));
             Set<Shard> read = new HashSet<>();
             found.clear();
             bytes = 0;
             return Async.forEach(
                             List.copyOf(byShard.entrySet()),
                             TABLES_AT_ONCE,
-                            it -> tables.with(
-                                            it.getKey().storage(),
-                                            table -> reads.pass(() -> readRows(table, it.getKey(), it.getValue())),
-                                            true)
+                            it -> readShard(it.getKey(), it.getValue())
                                     .thenApply(fits -> fits && read.add(it.getKey())))
                     .thenRun(() -> {
                         List<Entry> ready = some.stream()
-                                .takeWhile(it -> read.contains(it.shard))
+                                .takeWhile(it -> !it.isNews || read.contains(it.shard))
                                 .toList();
                         atOnce = ready.size() == some.size()
                                 ? atOnce
@@ -119,11 +137,35 @@ final class ChangeReader {
                     });
         }
 
+        CompletableFuture<Boolean> readShard(Shard shard, List<RowHead> heads) {
+            if (hasMetFailure) {
+                return completedFuture(false);
+            }
+            List<Key> first = List.of(heads.get(0).key());
+            return failing.requireMended(
+                            shard,
+                            () -> tables.with(
+                                    shard.storage(),
+                                    table -> documents.rows(table, first, BYTES_AT_ONCE),
+                                    Optional.empty()))
+                    .thenCompose(mended -> tables.with(
+                                    shard.storage(), table -> reads.pass(() -> readRows(table, shard, heads)), true)
+                            .whenComplete((fits, failure) -> {
+                                if (failure != null) {
+                                    hasMetFailure = true;
+                                    failing.note(shard, Async.cause(failure));
+                                }
+                            }))
+                    .exceptionallyCompose(failure -> taker.passesOver(shard.storage())
+                            ? Async.bestEffort(failedFuture(failure)).thenApply(passed -> true)
+                            : failedFuture(failure));
+        }
+
         void offer(Entry entry) {
             // A key that has only been claimed has no state yet.
             Optional<FeedPage.Changed> change = Optional.ofNullable(found.get(new Place(entry.shard, entry.head.key())))
-                    .filter(it -> it.row().micros() > 0);
-            hasRoom = hasRoom && taker.test(entry.position, change);
+                    .filter(it -> entry.isNews && it.row().micros() > 0);
+            hasRoom = hasRoom && taker.take(entry.position, change);
             taken++;
         }
 

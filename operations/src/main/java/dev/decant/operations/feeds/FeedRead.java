@@ -36,6 +36,9 @@ final class FeedRead {
     /** Bounds the size of an ack. */
     private static final int GROUPS_WITH_CHANGES = 48;
 
+    /** In each group. So does this. */
+    private static final int MOST_PASSED_OVER = 256;
+
     /** After its patience, a call goes on for so long through entries that give no change, such as those of other tables. */
     private static final Duration OVERTIME = Duration.ofSeconds(5);
 
@@ -61,6 +64,12 @@ final class FeedRead {
         FeedPosition position;
         boolean hasChanges;
         boolean isWatched;
+
+        /** Since one of its tables has failed, it reads on for the others. */
+        boolean needsDetour;
+
+        /** Fixed when a read begins, since a watch may end during it. */
+        boolean isOnDetour;
 
         /** Once it is being made sure of: all that this site had acknowledged. */
         @Nullable
@@ -200,10 +209,12 @@ final class FeedRead {
     /** A group that fails holds up no other. Only a feed that has expired fails the whole call. */
     private CompletableFuture<Void> read(Cursor cursor, int limit) {
         FeedPosition from = cursor.position;
-        cursor.failure = null;
+        cursor.isOnDetour = cursor.needsDetour;
+        LogVector since = cursor.isOnDetour ? from.furthest() : from.vector();
+        cursor.failure = cursor.isOnDetour ? cursor.failure : null;
         return goalOf(cursor)
-                .thenCompose(seat -> parts.logs.entries(
-                        from.group(), seat, new LogCalls.AskEntries(from.vector(), query.scope(), limit)))
+                .thenCompose(seat ->
+                        parts.logs.entries(from.group(), seat, new LogCalls.AskEntries(since, query.scope(), limit)))
                 .whenComplete((page, failure) -> {
                     if (failure != null) {
                         parts.silent.add(from.group());
@@ -227,26 +238,66 @@ final class FeedRead {
     }
 
     private CompletableFuture<Void> take(Cursor cursor, Answer<LogCalls.Entries> page) {
-        int seat = page.from().seat();
+        Progress progress = new Progress(cursor, page.from().seat());
         return parts.changes
-                .read(page, query.scope(), (entry, change) -> {
-                    if (change.isPresent() && !gathered.add(change.get(), query.limit())) {
-                        return false;
+                .read(page, query.scope(), progress)
+                .whenComplete((isWhole, failure) -> {
+                    if (failure != null && !cursor.isOnDetour) {
+                        cursor.needsDetour = true;
+                        due.add(cursor);
                     }
-                    cursor.hasChanges |= change.isPresent();
-                    cursor.position = cursor.position.raise(entry, seat);
-                    return true;
                 })
                 .thenAccept(isWhole -> {
                     if (isWhole) {
-                        cursor.position = cursor.position.raise(page.body().reached(), seat);
+                        progress.reach(page.body().reached());
                     }
                     if (!isWhole || page.body().hasMore()) {
                         due.add(cursor);
-                    } else if (cursor.goal != null && !cursor.position.vector().covers(cursor.goal)) {
+                    } else if (!cursor.isOnDetour
+                            && cursor.goal != null
+                            && !cursor.position.vector().covers(cursor.goal)) {
                         throw new Unavailable(page.from() + " is catching up, and its neighbours do not answer");
                     }
                 });
+    }
+
+    /** Moves a cursor through one page. */
+    private final class Progress implements ChangeReader.Taker {
+        final Cursor cursor;
+        final int seat;
+
+        Progress(Cursor cursor, int seat) {
+            this.cursor = cursor;
+            this.seat = seat;
+        }
+
+        void reach(LogVector read) {
+            cursor.position = cursor.isOnDetour ? cursor.position.raiseDetour(read) : cursor.position.raise(read, seat);
+        }
+
+        @Override
+        public boolean take(LogVector entry, Optional<FeedPage.Changed> change) {
+            if (change.isPresent() && !gathered.add(change.get(), query.limit())) {
+                return false;
+            }
+            cursor.hasChanges |= change.isPresent();
+            reach(entry);
+            return true;
+        }
+
+        @Override
+        public boolean hasHad(LogVector entry, String storage) {
+            return cursor.position.detour().covers(entry)
+                    && !cursor.position.passedOver().contains(storage);
+        }
+
+        @Override
+        public boolean passesOver(String storage) {
+            FeedPosition passing = cursor.position.passingOver(List.of(storage));
+            boolean passes = cursor.isOnDetour && passing.passedOver().size() <= MOST_PASSED_OVER;
+            cursor.position = passes ? passing : cursor.position;
+            return passes;
+        }
     }
 
     static RequestRefused expired(Feed feed) {
@@ -274,6 +325,7 @@ final class FeedRead {
                 .thenRun(() -> {
                     cursor.isWatched = false;
                     if (nanosLeft() > 0) {
+                        cursor.needsDetour = false;
                         due.add(cursor);
                         woken.complete(null);
                     }
@@ -285,7 +337,7 @@ final class FeedRead {
         return isAhead
                 ? Async.done()
                 : Async.bestEffort(parts.store
-                        .save(ackOf(it -> !it.hasChanges && !it.stored.vector().covers(it.position.vector())))
+                        .save(ackOf(it -> !it.hasChanges && !it.stored.covers(it.position)))
                         .thenRun(() -> hasSaved = true));
     }
 

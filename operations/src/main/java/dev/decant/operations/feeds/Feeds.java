@@ -59,18 +59,38 @@ public final class Feeds {
         this.store = new FeedStore(ports.metadata(), limits.partitionPageLines());
         this.logs = new GroupLogs(loop, client.quorums(), client.limits());
         this.changes = new ChangeReader(
-                new LoggedTables(new StorageOwners(ports.metadata()), catalog, limits.cachedTables()), documents, logs);
+                new LoggedTables(new StorageOwners(ports.metadata()), catalog, limits.cachedTables()),
+                documents,
+                logs,
+                new FailingShards(loop));
     }
 
     /** It covers the writes that begin once this is done. A repeat changes nothing. */
     public CompletableFuture<Feed> create(String name, String tablePrefix) {
-        return create(name, tablePrefix, () -> {});
+        return create(name, tablePrefix, Long.MAX_VALUE, () -> {});
     }
 
-    /** @param requireWanted runs once the name has been looked up, and may refuse by throwing */
-    public CompletableFuture<Feed> create(String name, String tablePrefix, Runnable requireWanted) {
+    /** It rises whenever a feed of that name is created or deleted. */
+    public CompletableFuture<Long> generationOf(String name) {
+        return store.find(name).thenApply(FeedStore.Named::generation);
+    }
+
+    /**
+     * @param generation the name's, as the caller has seen it. If the feed has been deleted since, this try is a late one
+     * @param requireWanted runs once the name has been looked up, and may refuse by throwing
+     */
+    public CompletableFuture<Feed> create(String name, String tablePrefix, long generation, Runnable requireWanted) {
         return store.find(name)
-                .whenComplete((named, failure) -> requireWanted.run())
+                .thenApply(named -> {
+                    requireWanted.run();
+                    if (named.feed().isEmpty() && named.generation() > generation) {
+                        throw new RequestRefused(
+                                RequestRefused.Kind.CONFLICT,
+                                "feed-deleted",
+                                "feed " + name + " has been deleted since this call began");
+                    }
+                    return named;
+                })
                 .thenCompose(named -> named.feed().isPresent()
                         ? completedFuture(named)
                         : begin(named, new Feed(name, loop.random().nextLong(), tablePrefix)))

@@ -7,6 +7,7 @@ import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.operations.feeds.Feeds;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
@@ -18,6 +19,7 @@ import dev.decant.server.http.Routes;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
@@ -52,8 +54,14 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/feeds", Role.READER, this::list).checkingPrefixItself().in(Route.Lane.LISTING);
-        routes.put(PATH, Role.OPERATOR, this::create).checkingPrefixItself().actingOnEveryRepeat();
+        routes.get("/v1/feeds", Role.READER, this::list)
+                .withQuery("generationOf")
+                .checkingPrefixItself()
+                .in(Route.Lane.LISTING);
+        routes.put(PATH, Role.OPERATOR, this::create)
+                .withQuery("generation")
+                .checkingPrefixItself()
+                .actingOnEveryRepeat();
         routes.delete(PATH, Role.OPERATOR, this::delete)
                 .withQuery("id")
                 .checkingPrefixItself()
@@ -75,25 +83,31 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
     }
 
     private CompletableFuture<Reply> list(ApiCall call) {
-        return feeds.list()
-                .thenApply(all -> Reply.json(
-                        200,
-                        Map.of(
-                                "feeds",
-                                all.stream()
-                                        .filter(it -> it.scopeFor(call.grant().prefix())
-                                                .isPresent())
-                                        .map(Shown::of)
-                                        .toList())));
+        Map<String, Object> answer = new TreeMap<>();
+        return call.query("generationOf")
+                .map(name -> feeds.generationOf(checkedName(name)).thenAccept(it -> answer.put("generation", it)))
+                .orElseGet(Async::done)
+                .thenCompose(known -> feeds.list())
+                .thenApply(all -> {
+                    answer.put(
+                            "feeds",
+                            all.stream()
+                                    .filter(it ->
+                                            it.scopeFor(call.grant().prefix()).isPresent())
+                                    .map(Shown::of)
+                                    .toList());
+                    return Reply.json(200, answer);
+                });
     }
 
     private CompletableFuture<Reply> create(ApiCall call) {
         String name = nameIn(call);
         String prefix = call.body(Creation.class).tablePrefix();
         requireCovers(call, prefix);
+        int generation = call.query("generation", 0, Integer.MAX_VALUE, Integer.MAX_VALUE);
         return call.caller()
                 .hearOut()
-                .thenCompose(heard -> feeds.create(name, prefix, () -> requireConnected(call)))
+                .thenCompose(heard -> feeds.create(name, prefix, generation, () -> requireConnected(call)))
                 .thenApply(feed -> Reply.json(200, Shown.of(feed)));
     }
 
