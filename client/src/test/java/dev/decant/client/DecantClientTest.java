@@ -321,6 +321,69 @@ class DecantClientTest {
     }
 
     @Test
+    void everyTryOfAFeedsCreationSendsTheGenerationThatWasSeenFirst() {
+        other.answers(200, "{\"feeds\": [], \"generation\": 4}").hangsUp().answers(200, "{\"name\": \"f\"}");
+
+        to(other.url()).build().feeds().create("f", "").execute();
+
+        assertThat(other.heard)
+                .extracting(ScriptedServer.Heard::line)
+                .containsExactly(
+                        "GET /v1/feeds?generationOf=f", "PUT /v1/feeds/f?generation=4", "PUT /v1/feeds/f?generation=4");
+    }
+
+    @Test
+    void aServerThatKnowsNoGenerationsStillCreatesAFeed() {
+        String created = "{\"name\": \"f\"}";
+        other.answers(400, problem("invalid-query"))
+                .answers(200, created)
+                .answers(200, "{\"generation\": 4}")
+                .answers(400, problem("invalid-query"))
+                .answers(200, created);
+
+        for (int calls = 0; calls < 2; calls++) {
+            assertThat(to(other.url()).build().feeds().create("f", "").execute().name())
+                    .isEqualTo("f");
+        }
+        assertThat(other.heard)
+                .filteredOn(it -> it.line().equals("PUT /v1/feeds/f"))
+                .hasSize(2);
+    }
+
+    /** Sent again, the delete would be judged after the put. */
+    @Test
+    void aFailedConditionalOpHoldsBackALaterPutOrElseHasNoRetry() {
+        String failed = "{\"status\": 503}";
+        server.answers(200, results(failed)).answers(200, results(failed, found("1")));
+        DecantClient client = to(server.url()).build();
+        Op deletion = Op.delete("t", "k").ifMatch("*");
+        Op put = Op.put("t", "k", "{}");
+
+        List<Op.Result> staged = client.batch(List.of(deletion, put)).execute();
+        assertThat(server.heard).singleElement().matches(it -> !it.body().contains("put"));
+        assertThat(staged).extracting(Op.Result::retry).containsExactly(deletion.reserved("r1"), put);
+
+        List<Op.Result> together =
+                client.batch(List.of(deletion.reserved("a"), put.reserved("b"))).execute();
+        assertThat(together).extracting(Op.Result::status).containsExactly(503, 200);
+        assertThat(together.get(0).retry()).isNull();
+    }
+
+    @Test
+    void onlyARestoreOfMergedPatchesAsksForALargerBatch() {
+        other.answers(200, results(found("1")));
+
+        for (int bytes : List.of(Json.DOCUMENT_BYTES - 8, 4 * Json.DOCUMENT_BYTES)) {
+            Document restored = new Document("k", "1", "{\"x\":\"" + "x".repeat(bytes) + "\"}");
+            to(other.url()).build().batch(List.of(Op.restore("t", restored))).execute();
+        }
+
+        assertThat(other.heard)
+                .extracting(ScriptedServer.Heard::line)
+                .containsExactly("POST /v1/batch", "POST /v1/batch?oversize=true");
+    }
+
+    @Test
     void aRefusedWriteHasNoRetryOnceALaterStageHasWrittenItsKey() {
         other.answers(200, results("{\"status\": 404}"))
                 .answers(200, results(found("1")))

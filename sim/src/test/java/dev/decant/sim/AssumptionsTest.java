@@ -71,6 +71,41 @@ class AssumptionsTest {
     }
 
     @Test
+    void aFailedConditionalPutUndoesNoRivalPatchAfterItsBallotsWereLost() {
+        String story = BEFORE + """
+                doc put k as first
+                trap east-s1 write hot/1 ghost
+                doc put k if first at east-s1
+                node east-catalog* kill,empty,recover
+                await nodes
+                wait 1m
+                doc patch k if first at east-s2
+                surface hot
+                wait 5s
+                doc get k
+                """;
+
+        String rivalWins = "doc patch k if first at east-s2\n  ok";
+        assertThat(tell(story.replace("kill,empty", "kill"))).contains("refused: condition-failed");
+        String told = tell(story.replace("deploy east", "deploy east,west"));
+        assumeFalse(
+                told.contains(rivalWins) && told.contains("{\"id\":1}"), "expected to fail: nothing recalls the put");
+    }
+
+    @Test
+    void aFeedThatIsLessThanSevenDaysBehindOutlastsALogsCap() {
+        String told = tell(BEFORE.replace("deploy east", "deploy east log-bytes 1") + """
+                feed
+                put k 1
+                wait 5s
+                changes
+                """);
+
+        assumeFalse(told.contains("feed-expired"), "expected to fail: only the log names the changed keys");
+        assertThat(told).contains("changes\n  k=1");
+    }
+
+    @Test
     void aPatchIsNotAppliedAgainAfterItsBallotsGotOldDisks() {
         String told = tell(BEFORE + """
                 doc put k

@@ -3,6 +3,7 @@ package dev.decant.lab.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
@@ -158,6 +159,49 @@ class DocumentWritesTest {
         assertThat(Base64.getUrlDecoder().decode(world.await(reserve(one)))).startsWith(2);
     }
 
+    @Test
+    void aWriteThatWaitsTooLongForItsKeyIsRefusedAsOverloadAndChangesNothing() {
+        List<Runnable> aside = new ArrayList<>();
+        Rounds rounds = roundsOf(Limits.STANDARD, aside);
+        world.await(one.documents().put(TABLE, KEY, ("{\"x\":\"" + "x".repeat(100_000) + "\"}").getBytes(UTF_8)));
+        Change patch = new Change(Change.Kind.PATCH, Condition.ALWAYS, DOCUMENT, Amendments.Deadline.NONE);
+        CompletableFuture<String> slow = rounds.write(TABLE, KEY, patch, Optional.empty(), () -> true);
+        world.runUntil(() -> !aside.isEmpty(), Duration.ofSeconds(1));
+
+        CompletableFuture<String> waiting = rounds.write(TABLE, KEY, patch, Optional.empty(), () -> true);
+        world.runFor(Limits.STANDARD.roundPatience().plusSeconds(1));
+        aside.remove(0).run();
+
+        assertThatThrownBy(() -> world.await(waiting)).hasRootCauseInstanceOf(Overloaded.class);
+        assertThat(world.await(one.documents().get(TABLE, KEY)).orElseThrow().shownVersion())
+                .hasToString(world.await(slow));
+    }
+
+    @Test
+    void aPlainWriteWithAUsedReservationIsRefused() {
+        String reservation = world.await(reserve(two));
+        put(two, reservation);
+
+        Throwable refusal = catchThrowable(() -> world.await(two.write(TABLE, KEY, null, reservation, () -> true)));
+
+        assumeTrue(refusal != null, "expected to fail: nothing records a plain write's reservation");
+        assertThat(refusal).hasMessageContaining("another request has had this reservation");
+    }
+
+    /** Its large patches are applied when the test runs them. */
+    private Rounds roundsOf(Limits limits, List<Runnable> aside) {
+        Ports ports = portsOf(fast);
+        return new Rounds(
+                ports,
+                limits,
+                world.connect(fast.machine(), (event, subject, detail) -> {})
+                        .client()
+                        .ballots(),
+                one.documents().views(),
+                one.counts(),
+                new Aside(ports.loop(), aside::add));
+    }
+
     /** In the table's own group. */
     private void recordALoss() {
         long group = world.await(two.documents().views().hold(TABLE))
@@ -306,22 +350,13 @@ class DocumentWritesTest {
     @Test
     void largeRowsArePatchedBesideTheLoopAndOnlyAFewAtOnce() {
         List<Runnable> aside = new ArrayList<>();
-        Ports ports = portsOf(fast);
         Limits limits = new Limits() {
             @Override
             public long bytesInRounds() {
                 return 250_000;
             }
         };
-        Rounds rounds = new Rounds(
-                ports,
-                limits,
-                world.connect(fast.machine(), (event, subject, detail) -> {})
-                        .client()
-                        .ballots(),
-                one.documents().views(),
-                one.counts(),
-                new Aside(ports.loop(), aside::add));
+        Rounds rounds = roundsOf(limits, aside);
         List<Key> keys = Stream.of("a", "b", "c", "d", "e", "f").map(Key::of).toList();
         byte[] large = ("{\"x\":\"" + "x".repeat(100_000) + "\"}").getBytes(UTF_8);
         world.await(Async.map(keys, key -> one.documents().put(TABLE, key, large)));
