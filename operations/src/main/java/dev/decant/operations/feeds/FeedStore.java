@@ -98,7 +98,7 @@ record FeedStore(MetadataStore metadata, int pageLines) {
         return MetadataReads.walk(
                         (from, limit) -> metadata.read(positionsOf(feed.id()), from, limit), "", pageLines, page -> {
                             page.forEach(row ->
-                                    scopes.add(row.key().substring(row.key().indexOf(' ') + 1)));
+                                    scopes.add(row.key().substring(Group.nameOf(0).length() + 1)));
                             return completedFuture(true);
                         })
                 .thenApply(read -> List.copyOf(scopes));
