@@ -41,7 +41,7 @@ final class FailingShards {
             return underWay;
         }
         loop.after(PATIENCE, () -> verdict.completeExceptionally(last));
-        Async.call(() -> probe.get().thenRun(() -> failures.remove(shard))).whenComplete((read, failure) -> {
+        Async.whenEnded(Async.call(() -> probe.get().thenRun(() -> failures.remove(shard))), (read, failure) -> {
             probes.remove(shard);
             if (failure == null) {
                 verdict.complete(null);

@@ -97,8 +97,8 @@ record FeedStore(MetadataStore metadata, int pageLines) {
         Set<String> scopes = new TreeSet<>(List.of(feed.tablePrefix()));
         return MetadataReads.walk(
                         (from, limit) -> metadata.read(positionsOf(feed.id()), from, limit), "", pageLines, page -> {
-                            page.forEach(row ->
-                                    scopes.add(row.key().substring(Group.nameOf(0).length() + 1)));
+                            page.forEach(row -> scopes.add(
+                                    row.key().substring(Group.nameOf(0).length() + 1)));
                             return completedFuture(true);
                         })
                 .thenApply(read -> List.copyOf(scopes));
