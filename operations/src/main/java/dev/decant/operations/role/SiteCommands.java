@@ -25,7 +25,10 @@ public record SiteCommands(StoreClient store, SiteRegistry sites) {
             return (given.isEmpty() ? adder.findNodes(site) : CompletableFuture.completedFuture(given))
                     .thenCompose(nodes -> sites.settle().thenCompose(settled -> {
                         requireUnused(site);
-                        requireNoRetirement();
+                        // A retirement waits for a site that has been announced, so that one's addition must end first.
+                        if (!sites.facts().isJoining(site)) {
+                            requireNoRetirement();
+                        }
                         if (nodes.isEmpty()) {
                             return isDryRun ? Async.done() : adder.expect(site);
                         }
