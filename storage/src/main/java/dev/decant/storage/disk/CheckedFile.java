@@ -1,6 +1,7 @@
 package dev.decant.storage.disk;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -27,6 +28,14 @@ final class CheckedFile {
 
     static void write(Path file, byte[] content) throws IOException {
         Folders.replace(file, sealed(content));
+    }
+
+    /** In place and without a sync, so a loss of power may leave an earlier content, or none. */
+    static void overwrite(Path file, byte[] content) throws IOException {
+        try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
+            out.write(sealed(content));
+            out.setLength(out.getFilePointer());
+        }
     }
 
     /** The checksum is inverted, or four zeros would pass for an empty content. */

@@ -48,7 +48,9 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
                 throw Failures.damaged(path + " has lost even its first write");
             }
             identity.require(owner, path);
-            if (!found.reaches(Tally.of(database).lastIngest())) {
+            Tally tally = Tally.of(database);
+            tally.requireAllBeforeIngest(path);
+            if (!found.reaches(tally.lastIngest())) {
                 throw Failures.damaged("the MANIFEST in " + path + " has lost an ingest that later writes rely on");
             }
             if (!isNamed) {

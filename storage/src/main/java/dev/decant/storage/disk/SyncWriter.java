@@ -143,7 +143,7 @@ final class SyncWriter {
         try (WriteBatch batch = new WriteBatch((int) Math.min(MOST_BYTES_A_SYNC, bytes + bytes / 16))) {
             changes.addTo(batch);
             long step = random.nextLong();
-            tally = new Tally(tally.sum() + step, tally.lastIngest());
+            tally = new Tally(tally.sum() + step, tally.lastIngest(), rocks.getLatestSequenceNumber());
             tally.addTo(batch, database, step);
             proof.expect(tally.sum());
             Uncounted write = begin(rocks);
@@ -156,13 +156,14 @@ final class SyncWriter {
 
     /** False, with nothing changed, if the files overlap a write buffer: all writers would have to wait for its flush. */
     boolean ingest(RocksDB rocks, List<String> files) throws RocksDBException, IOException {
+        tally.noteBeforeIngest(database.folder());
         // While there is a snapshot an ingest takes a sequence number, by which readers know that it shows.
         Snapshot before = database.takeSnapshot();
         Uncounted ingest = begin(rocks);
         try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
             options.setMoveFiles(true).setAllowBlockingFlush(false).setWriteGlobalSeqno(false);
             rocks.ingestExternalFile(database.handle(Column.ROWS), files, options);
-            tally = new Tally(tally.sum(), ManifestEnd.syncedIn(database.folder()));
+            tally = new Tally(tally.sum(), ManifestEnd.syncedIn(database.folder()), tally.sequence());
             proof.count(tally.lastIngest());
             end(ingest);
             return true;

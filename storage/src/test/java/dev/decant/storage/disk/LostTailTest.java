@@ -1,15 +1,13 @@
 package dev.decant.storage.disk;
 
 import static dev.decant.storage.disk.Machine.await;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.store.port.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,14 +26,7 @@ class LostTailTest {
             await(disk.close());
             Files.write(log, head);
 
-            disk = machine.open();
-            List<Optional<byte[]>> found = await(disk.get(
-                    Disk.Column.ROWS, List.of(earlier.get(0).key(), later.get(0).key())));
-
-            assertThat(disk.proof()).as("it joins before it votes").isEmpty();
-            assumeFalse(
-                    found.get(0).isEmpty() && found.get(1).isPresent(),
-                    "expected to fail: an ingest is not in the log");
+            assertThatThrownBy(machine::open).hasStackTraceContaining("has lost a write that came before an ingest");
         } finally {
             machine.close();
         }
