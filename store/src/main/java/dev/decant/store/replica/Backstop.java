@@ -1,12 +1,16 @@
 package dev.decant.store.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Handlers;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
@@ -15,10 +19,13 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.replica.PeerCalls.Audited;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +41,7 @@ final class Backstop {
 
     private static final int PAGES_IN_A_STEP = 4;
 
-    private record Page(List<RowHead> heads, long digest, Optional<Key> next, List<Key> corrupt) {}
+    private record Page(List<RowHead> heads, long digest, Optional<Key> next, List<RowHead> corrupt) {}
 
     private final Core core;
     private final Links links;
@@ -86,8 +93,8 @@ final class Backstop {
                 .paced(WorkPriority.ROUTINE, () -> true)
                 .thenCompose(turn -> core.read(snapshot -> read(snapshot, shard, from, Optional.empty())))
                 .thenCompose(page -> {
-                    page.corrupt.forEach(key ->
-                            core.record(Event.CORRUPT_ROW, "key \"" + key.text() + "\" of storage " + shard.storage()));
+                    page.corrupt.forEach(row -> core.record(
+                            Event.CORRUPT_ROW, "key \"" + row.key().text() + "\" of storage " + shard.storage()));
                     return compare(shard, from, page);
                 })
                 .thenCompose(next -> core.queue()
@@ -134,12 +141,18 @@ final class Backstop {
             return CompletableFuture.completedFuture(own.next);
         }
         Holder peer = peers.get(core.loop().random().nextInt(peers.size()));
-        return core.peers()
-                .call(
-                        peer,
-                        PeerCalls.AUDIT,
-                        new PeerCalls.Audit(shard, from, own.next, own.digest),
-                        core.limits().callTimeout())
+        Duration timeout = core.limits().callTimeout();
+        // Otherwise the peer's row may be the older only because it is behind.
+        CompletableFuture<?> covers = own.corrupt.isEmpty()
+                ? Async.done()
+                : core.peers()
+                        .call(
+                                peer,
+                                ReplicaCalls.COVER,
+                                new ReplicaCalls.Cover(core.state().vector(), List.of(), timeout),
+                                timeout);
+        return covers.thenCompose(covered -> core.peers()
+                        .call(peer, PeerCalls.AUDIT, new PeerCalls.Audit(shard, from, own.next, own.digest), timeout))
                 .thenCompose(answer -> mend(shard, answer)
                         .thenCompose(done -> replace(shard, own.corrupt, answer))
                         .thenApply(done -> answer.body().next()));
@@ -166,18 +179,25 @@ final class Backstop {
                         }));
     }
 
-    /** The head of a corrupt row may be right, so it does not count as lacking. A merge prefers the intact cell of a version. */
-    private CompletableFuture<Void> replace(Shard shard, List<Key> corrupt, Answer<Audited> answer) {
+    /**
+     * The head of a corrupt row may be right, so it does not count as lacking. A merge prefers the intact cell of a version. A row
+     * whose version has grown has overruled writes that this replica acknowledged, so only a rebuilding and a join can mend it.
+     */
+    private CompletableFuture<Void> replace(Shard shard, List<RowHead> corrupt, Answer<Audited> answer) {
+        Map<Key, Version> versions = corrupt.stream().collect(Collectors.toMap(RowHead::key, RowHead::version));
         List<RowHead> intact = answer.body().heads().stream()
-                .filter(it -> corrupt.contains(it.key()))
+                .filter(it -> versions.containsKey(it.key()))
                 .toList();
+        if (intact.stream().anyMatch(it -> it.version().compareTo(requireNonNull(versions.get(it.key()))) < 0)) {
+            throw core.disk().damaged("the version of a row of storage " + shard.storage() + " has changed");
+        }
         return new Intake(core, links, answer).fetch(Intake.entries(shard, Origin.REPEATED, intact));
     }
 
     /** It blocks. */
     private Page read(Snapshot snapshot, Shard shard, Key from, Optional<Key> to) {
         List<RowHead> heads = new ArrayList<>();
-        List<Key> corrupt = new ArrayList<>();
+        List<RowHead> corrupt = new ArrayList<>();
         List<Key> cut = new ArrayList<>(1);
         long[] room = {(long) PAGES_IN_A_STEP * core.limits().pageBytes()};
         snapshot.scan(shard, from, shard.range().to(), row -> {
@@ -189,7 +209,9 @@ final class Backstop {
                 return false;
             }
             room[0] -= Rows.weight(row);
-            return row.isIntact() ? heads.add(row.head()) : corrupt.add(row.key());
+            return row.isIntact()
+                    ? heads.add(row.head())
+                    : corrupt.add(new RowHead(row.key(), row.version(), 0, 0, false));
         });
         long digest = Key.digest(Tagged.encode(new Audited(heads, Optional.empty(), LogVector.EMPTY)));
         return new Page(heads, digest, cut.stream().findFirst().or(() -> to), corrupt);

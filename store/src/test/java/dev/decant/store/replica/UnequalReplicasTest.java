@@ -4,7 +4,6 @@ import static dev.decant.store.replica.TestGroup.SHARD;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.KeyPage;
@@ -124,7 +123,8 @@ class UnequalReplicasTest {
         rotting.loop.pass(Duration.ofMinutes(2));
         assertThat(rotting.events).contains(Event.CORRUPT_ROW);
 
-        assumeTrue(
-                Layout.row(row.key(), disk.get(key)).isIntact(), "expected to fail: the rotten row wins every merge");
+        assertThat(Layout.row(
+                        row.key(), rotting.node(0).disk.column(Disk.Column.ROWS).get(key)))
+                .isEqualTo(row);
     }
 }
