@@ -77,6 +77,15 @@ public final class Folder {
         readable = left;
     }
 
+    /** As {@link #rot}, where only the files of rows cannot be read. */
+    public void rotRows() {
+        DiskImage left = image.after(new DiskBatch()
+                .deleteRange(Disk.Column.ROWS, new byte[0], DiskImage.END)
+                .changes());
+        damage(true);
+        readable = new Wreck(left, true, 0);
+    }
+
     /** Nothing can be read of it any more. The process may notice at once, or only with its next call. */
     public void damage(boolean isNoticed) {
         isDamaged = true;

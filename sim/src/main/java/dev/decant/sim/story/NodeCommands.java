@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.sim.nodes.CatalogLoss;
 import dev.decant.sim.nodes.Drive;
+import dev.decant.sim.nodes.Folder;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.store.Backend;
@@ -67,6 +68,7 @@ final class NodeCommands {
                 case "rot" -> node.drive().folders().forEach(it -> it.rot(true));
                 case "shred" -> node.drive().folders().forEach(it -> it.damage(true));
                 case "rot-with-errors" -> node.drive().folders().forEach(it -> it.rot(true, () -> false, 3));
+                case "rot-rows" -> node.drive().folders().forEach(Folder::rotRows);
                 case "go-on" -> node.machine().accept(node.node()::goOn);
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);

@@ -145,26 +145,54 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
 
     @Override
     public Optional<Lineage> originBeyond(Shard shard, LogVector since) {
+        return lineageOf(shard).filter(it -> hasAllEntriesBeyond(since, chunk -> true));
+    }
+
+    private Optional<Lineage> lineageOf(Shard shard) {
+        return values(Column.STATE, Layout.recordKey(shard)).stream()
+                .map(it -> Tagged.decode(ShardRecord.class, it).lineage())
+                .reduce(Lineage::raise);
+    }
+
+    /** Whether its damage may hide something that never reached a replica with that vector and those records. */
+    public boolean mayHideMoreThan(LogVector heard, List<ShardRecord> filled) {
+        return filled.stream()
+                        .anyMatch(it ->
+                                !it.lineage().descendsAs(lineageOf(it.shard()).orElse(Lineage.NONE)))
+                || !hasAllEntriesBeyond(heard, this::hasRowsOf);
+    }
+
+    /** An amended row's head changes while its version stays. */
+    private boolean hasRowsOf(LogChunk chunk) {
+        return chunk.echo().isPresent()
+                || purged.contains(chunk.shard())
+                || chunk.heads().stream()
+                        .allMatch(head -> get(chunk.shard(), head.key())
+                                .filter(row -> row.version().compareTo(head.version()) >= 0)
+                                .isPresent());
+    }
+
+    /** Each log's end is in its state and in its last chunk, which lie in different files. */
+    private boolean hasAllEntriesBeyond(LogVector since, Predicate<LogChunk> isWhole) {
         LogVector[] written = {since};
         LogVector[] unbroken = {since};
         remains.scan(Column.STATE, Layout.logStateKey(0), Layout.logStateKey(Long.MAX_VALUE), (key, value) -> {
-            long position = Tagged.decode(Layout.LogState.class, value).position();
-            written[0] = written[0].raise(LogVector.of(Layout.lastNumber(key), position));
+            Layout.LogState log = Tagged.decode(Layout.LogState.class, value);
+            written[0] = written[0].raise(LogVector.of(Layout.lastNumber(key), log.bytes() > 0 ? log.position() : 0));
             return true;
         });
         remains.scan(Column.LOG, Layout.chunkKey(0, 0), Layout.chunkKey(Long.MAX_VALUE, 0), (key, value) -> {
             long log = Layout.logOfChunk(key);
             LogVector end = LogVector.of(log, Layout.lastNumber(key));
-            written[0] = written[0].raise(end);
-            if (end.at(log) - Tagged.decode(LogChunk.class, value).size() <= unbroken[0].at(log)) {
-                unbroken[0] = unbroken[0].raise(end);
+            if (!unbroken[0].covers(end)) {
+                LogChunk chunk = Tagged.decode(LogChunk.class, value);
+                boolean follows = end.at(log) - chunk.size() <= unbroken[0].at(log);
+                written[0] = written[0].raise(end);
+                unbroken[0] = follows && isWhole.test(chunk) ? unbroken[0].raise(end) : unbroken[0];
             }
-            return true;
+            return unbroken[0].covers(end);
         });
-        return values(Column.STATE, Layout.recordKey(shard)).stream()
-                .map(it -> Tagged.decode(ShardRecord.class, it).lineage())
-                .reduce(Lineage::raise)
-                .filter(it -> unbroken[0].covers(written[0]));
+        return unbroken[0].covers(written[0]);
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Revival;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
 import dev.decant.store.port.Remains;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.RemainsSnapshot;
@@ -252,8 +253,8 @@ final class Salvage {
     }
 
     /**
-     * What damage hides is on a neighbour too, provided that both have voted ever since. One that had to join meanwhile has
-     * made the folder needed, unless this replica was replaced.
+     * What damage hides is on a neighbour too, provided that they had heard of it, and that both have voted ever since. One that had
+     * to join meanwhile has made the folder needed, unless this replica was replaced.
      */
     private CompletableFuture<Void> deleteOrKeep(Folder from, List<Shard> known) {
         Remains remains = from.rows.remains();
@@ -261,17 +262,27 @@ final class Salvage {
                 || Revival.in(run.self().id().group()) == Revival.NONE) {
             return delete(from);
         }
-        CompletableFuture<?> othersVote = run.voice().voting() || known.isEmpty()
-                ? Async.done()
+        List<ShardRecord> filled = run.shards(it -> it.state() == ShardState.FILLED);
+        return heardByVoters(known)
+                .thenCompose(heard ->
+                        bench.work(Optional.of(WorkPriority.REPAIR), () -> from.rows.mayHideMoreThan(heard, filled)))
+                .thenCompose(mayHide ->
+                        !mayHide && remains.leftOut() == Remains.LeftOut.DAMAGE && remains.isSpare() && !isReplaced
+                                ? delete(from)
+                                : keep(from));
+    }
+
+    private CompletableFuture<LogVector> heardByVoters(List<Shard> known) {
+        return run.voice().voting() || known.isEmpty()
+                ? CompletableFuture.completedFuture(run.vector())
                 : bench.quorums()
                         .askAll(
                                 known.get(0).group(),
                                 bench.site(),
-                                it -> bench.marks().of(it, known.get(0)));
-        return othersVote.thenCompose(
-                vote -> remains.leftOut() == Remains.LeftOut.DAMAGE && remains.isSpare() && !isReplaced
-                        ? delete(from)
-                        : keep(from));
+                                it -> bench.marks().of(it, known.get(0)))
+                        .thenApply(quorum -> quorum.stream()
+                                .map(it -> it.body().vector())
+                                .reduce(LogVector.EMPTY, LogVector::raise));
     }
 
     private CompletableFuture<Void> keep(Folder from) {
@@ -284,6 +295,8 @@ final class Salvage {
     }
 
     private CompletableFuture<Void> delete(Folder from) {
+        // The next run may be relying on it already.
+        Errands.requireWanted(run::isOpen);
         return from.rows.remains().delete().thenRun(() -> close(from, Event.REMAINS_CARRIED, "is deleted"));
     }
 
