@@ -8,7 +8,6 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.format.Shard;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * lack the shard. One that loses it again takes a new term, so the word covers no later loss.
  */
 record AcceptedLosses(Replicas replicas, Settings settings) {
-    private static final MetadataPartition PARTITION =
-            MetadataPartition.everywhere("accepted-losses").keptFor(Duration.ofDays(7));
+    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("accepted-losses");
+    private static final MetadataPartition TABLES = MetadataPartition.everywhere("reopened-tables");
 
     /** Whether a fill from that copy could take back a write that some site has acknowledged. */
     boolean isNeededFor(TableIncarnation incarnation, Storage copy) {
@@ -28,8 +27,11 @@ record AcceptedLosses(Replicas replicas, Settings settings) {
     }
 
     /** For every site, as only one may have the older copy. */
-    CompletableFuture<Void> accept(Shard lost) {
-        return Async.map(settings.sites(), site -> keysIn(site, lost))
+    CompletableFuture<Void> accept(String table, Shard lost) {
+        return replicas.store()
+                .metadata()
+                .write(TABLES, List.of(new MetadataRow(table, 1, new byte[0])))
+                .thenCompose(noted -> Async.map(settings.sites(), site -> keysIn(site, lost)))
                 .thenCompose(keys -> replicas.store()
                         .metadata()
                         .write(
@@ -39,6 +41,15 @@ record AcceptedLosses(Replicas replicas, Settings settings) {
                                         .distinct()
                                         .map(key -> new MetadataRow(key, 1, new byte[0]))
                                         .toList()));
+    }
+
+    /** Those that have ever had a shard given up. */
+    CompletableFuture<List<String>> tables() {
+        return MetadataReads.all(
+                        replicas.store().metadata()::read,
+                        TABLES,
+                        settings.limits().partitionPageLines())
+                .thenApply(rows -> rows.stream().map(MetadataRow::key).toList());
     }
 
     CompletableFuture<Boolean> isAccepted(Shard lost) {

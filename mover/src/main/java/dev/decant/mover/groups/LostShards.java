@@ -56,6 +56,9 @@ public final class LostShards {
     /** The tables of which an audit has left something undone, and the groups that it was about. */
     private final Map<String, Set<Long>> unfinished = new TreeMap<>();
 
+    /** The reopened tables whose disks may have been found. Any later copy of one may differ by site, whatever its groups. */
+    private final Set<String> unlevelled = new TreeSet<>();
+
     public LostShards(Ports ports, Settings settings, Catalog catalog, Copies copies, Switches switches) {
         this.switches = switches;
         this.ports = ports;
@@ -104,6 +107,10 @@ public final class LostShards {
                                 settings.limits().partitionPageLines(),
                                 page -> Async.forEach(page, TABLES_AT_ONCE, row -> audit(row.key(), groups))
                                         .thenApply(audited -> audits.isStarted())))
+                .thenCompose(walked -> groups.isEmpty()
+                        ? Async.done()
+                        : new AcceptedLosses(replicas, settings).tables().thenAccept(unlevelled::addAll))
+                .thenCompose(listed -> Async.forEach(List.copyOf(unlevelled), TABLES_AT_ONCE, this::level))
                 .whenComplete((walked, failure) -> {
                     if (failure != null) {
                         suspects.addAll(groups);
@@ -124,6 +131,17 @@ public final class LostShards {
                     putOff(table, groups);
                     return null;
                 });
+    }
+
+    private CompletableFuture<Void> level(String table) {
+        return Async.bestEffort(catalog.load(table)
+                .thenCompose(facts -> Async.forEach(
+                        readable(facts).stream()
+                                .flatMap(it -> live(it).stream())
+                                .toList(),
+                        1,
+                        new ReopenedShards(replicas, settings)::levelUnnamed))
+                .thenRun(() -> unlevelled.remove(table)));
     }
 
     private void putOff(String table, Set<Long> groups) {

@@ -24,7 +24,7 @@ public record ReopenedShards(Replicas replicas, Settings settings) {
     }
 
     /**
-     * For shards that no word names: a move has passed the difference on, or the word has run out. Sites fill from the same
+     * For shards that no word names: a move has passed the difference on, or an earlier release has dropped the word. Sites fill from the same
      * storages, though up to different positions, so a lineage that lacks a storage for some hashes shows a reopening.
      */
     public CompletableFuture<Void> levelUnnamed(Storage storage) {

@@ -73,7 +73,7 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
                         ? CompletableFuture.completedFuture(false)
                         : new LostWrites(replicas.store().metadata())
                                 .recordIn(Group.nameOf(shard.group()), settings.site())
-                                .thenCompose(recorded -> losses.accept(shard))
+                                .thenCompose(recorded -> losses.accept(table, shard))
                                 .thenCompose(accepted -> whole.isEmpty() && mayOpen ? open(table, shard) : Async.done())
                                 .thenApply(done -> true));
     }
