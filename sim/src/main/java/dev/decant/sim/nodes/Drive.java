@@ -69,6 +69,7 @@ public final class Drive {
     private final List<Aside> aside = new ArrayList<>();
     private final List<String> doubted = new ArrayList<>();
     private Optional<byte[]> note = Optional.empty();
+    private Optional<byte[]> witnessed = Optional.empty();
     private boolean isFull;
     private long freeBytes = BYTES;
     private long slowNanos;
@@ -115,6 +116,7 @@ public final class Drive {
     public void putBack(Copy copy) {
         note = copy.note;
         aside.clear();
+        witnessed = Optional.empty();
         doubted.clear();
         for (Folder folder : folders.values()) {
             folder.isDamaged = false;
@@ -295,6 +297,17 @@ public final class Drive {
                     note = Optional.of(unsyncedNotes.remove());
                 }
             });
+        }
+
+        @Override
+        public Optional<byte[]> witnessed() {
+            return witnessed;
+        }
+
+        @Override
+        public CompletableFuture<Void> keepWitnessed(byte[] heard) {
+            witnessed = Optional.of(heard);
+            return CompletableFuture.completedFuture(null);
         }
 
         @Override

@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.store.call.NodeCalls;
-import dev.decant.store.call.NodeCalls.Heard;
 import dev.decant.store.call.NodeCalls.Roll;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.replica.LocalReplica;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ class ResumedMachineTest {
 
     @Test
     void itStopsVotingWithinAQuarterOfASecondAndIsRebuilt() {
-        List<LocalReplica> before = afterCallsFromItsFuture(true);
+        List<LocalReplica> before = afterCallsAheadBy(1);
 
         assertThat(before).isNotEmpty().noneMatch(it -> it.voice().voting());
         store.awaitNodes();
@@ -28,13 +28,30 @@ class ResumedMachineTest {
     }
 
     @Test
-    void aLateCallThatHasNotHeardItsWitnessAccusesNobody() {
-        assertThat(afterCallsFromItsFuture(false))
-                .isNotEmpty()
-                .allMatch(it -> it.voice().voting());
+    void aLateCallAccusesNobody() {
+        assertThat(afterCallsAheadBy(0)).isNotEmpty().allMatch(it -> it.voice().voting());
     }
 
-    private List<LocalReplica> afterCallsFromItsFuture(boolean hasHeardTheWitness) {
+    @Test
+    void soItIsIfItsProcessAndAllOfItsWitnessesHaveRestarted() {
+        store.create("t", "hot", 1);
+        Drive.Copy disk = resumed.drive().copy();
+        Runnable memory = resumed.drive().saveProofs();
+        store.put("east", "t", "k", "1");
+        store.world().runFor(ofSeconds(1));
+
+        store.world().nodes().nodes().forEach(SimulatedNode::kill);
+        resumed.putBack(disk);
+        memory.run();
+        store.world().nodes().nodes().forEach(SimulatedNode::restart);
+
+        assertThat(store.world()
+                        .runUntil(() -> resumed.node().report().waitingFor().contains("resumed"), ofMillis(250)))
+                .isTrue();
+        store.end();
+    }
+
+    private List<LocalReplica> afterCallsAheadBy(long entries) {
         store.create("t", "hot", 1);
         store.put("east", "t", "k", "1");
         store.world().runFor(ofSeconds(5));
@@ -42,25 +59,22 @@ class ResumedMachineTest {
                 .await(store.world().nodes().operator().clientIn(0).charters().get());
         List<LocalReplica> before = new ArrayList<>(resumed.node().replicas());
         for (String witness : List.of("east-hot2", "east-hot3")) {
-            Heard heard = call(witness, 0, 0);
-            call(witness, heard.greatest() + 3, hasHeardTheWitness ? heard.start() : 0);
+            before.stream()
+                    .map(LocalReplica::unwritten)
+                    .forEach(it -> it.logs().forEach(log -> call(witness, LogVector.of(log, it.at(log) + entries))));
         }
         store.world().runFor(ofMillis(260));
         return before;
     }
 
-    private Heard call(String witness, long number, long start) {
-        return store.world()
+    private void call(String witness, LogVector reached) {
+        store.world()
                 .await(store.world()
                         .nodes()
                         .operator()
                         .clientIn(0)
                         .quorums()
                         .peers()
-                        .call(
-                                store.node(witness).self(),
-                                NodeCalls.ROLL,
-                                new Roll(resumed.self(), number, start),
-                                ofSeconds(1)));
+                        .call(store.node(witness).self(), NodeCalls.ROLL, new Roll(witness, reached), ofSeconds(1)));
     }
 }

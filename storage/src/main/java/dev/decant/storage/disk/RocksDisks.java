@@ -36,6 +36,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
 
     static final String ASIDE = "aside";
 
+    private static final String WITNESSED = "witnessed";
     private static final String DELETED = "deleted";
     static final String DOUBTED = "doubted";
 
@@ -45,6 +46,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
     private final DiskActivity activity;
     private final NoteFile note;
     private final Optional<byte[]> noteAtStart;
+    private final Optional<byte[]> witnessedAtStart;
     private final Set<String> foldersAtStart = new HashSet<>();
     private final Room room;
     private final BadSectors badSectors = new BadSectors(System::nanoTime);
@@ -74,6 +76,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
         proofs.dropOrphans();
         note = new NoteFile(folder);
         noteAtStart = note.latest();
+        witnessedAtStart = witnessedIn(folder);
         foldersAtStart.addAll(Folders.names(folder.resolve("replicas")));
         Folders.names(folder.resolve(ASIDE)).forEach(name -> foldersAtStart.add(name.replaceFirst("\\.[0-9]+$", "")));
         room = new Room(folder);
@@ -241,6 +244,29 @@ public final class RocksDisks implements Disks, AutoCloseable {
     public CompletableFuture<Void> keepNote(byte[] next) {
         return inTurn(note, () -> {
                     note.keep(next);
+                    return true;
+                })
+                .thenAccept(kept -> {});
+    }
+
+    @Override
+    public Optional<byte[]> witnessed() {
+        return witnessedAtStart;
+    }
+
+    /** No start fails for it, as the callers tell it all again. */
+    private static Optional<byte[]> witnessedIn(Path folder) {
+        try {
+            return CheckedFile.read(folder.resolve(WITNESSED));
+        } catch (IOException unreadable) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> keepWitnessed(byte[] heard) {
+        return inTurn(WITNESSED, () -> {
+                    CheckedFile.overwrite(folder.resolve(WITNESSED), heard);
                     return true;
                 })
                 .thenAccept(kept -> {});

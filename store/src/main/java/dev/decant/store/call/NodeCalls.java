@@ -4,6 +4,7 @@ import dev.decant.store.call.Call.Callee;
 import dev.decant.store.call.Call.Nothing;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Tag;
@@ -52,23 +53,17 @@ public final class NodeCalls {
     public static final Call<Nothing, Knockers> KNOCKERS =
             new Call<>(89, "knockers", Callee.NODE, Lane.CLIENT, Nothing.class, Knockers.class);
 
-    /** Shows a caller whether its machine was resumed from a snapshot. */
+    /** Shows a caller whether its machine was resumed from a snapshot. Code 140 was an earlier form of it. */
     public static final Call<Roll, Heard> ROLL =
-            new Call<>(140, "roll", Callee.NODE, Lane.STREAM, Roll.class, Heard.class);
+            new Call<>(149, "roll", Callee.NODE, Lane.STREAM, Roll.class, Heard.class);
 
     private NodeCalls() {}
 
-    /** @param start the witness's, by its last answer. Zero before the first */
-    public record Roll(
-            @Tag(1) NodeRef node,
-            @Tag(2) long number,
-            @Tag(3) long start) {}
+    /** @param reached positions that the caller's own logs have come to */
+    public record Roll(@Tag(1) String witness, @Tag(2) LogVector reached) {}
 
-    /** @param confirmed the greatest number of a caller that has heard this start. Any other may be a dead run's, and late */
-    public record Heard(
-            @Tag(1) long start,
-            @Tag(2) long greatest,
-            @Tag(3) long confirmed) {}
+    /** The greatest positions that a witness has been told. */
+    public record Heard(@Tag(1) LogVector reached) {}
 
     public record Knockers(@Tag(1) List<NodeRef> nodes) {}
 

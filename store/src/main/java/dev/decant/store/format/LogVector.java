@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +27,14 @@ public final class LogVector {
 
     public static LogVector of(long log, long position) {
         return position == 0 ? EMPTY : new LogVector(new long[] {log}, new long[] {position});
+    }
+
+    /** @param positions by their logs. None may be 0 */
+    public static LogVector of(Map<Long, Long> positions) {
+        Map<Long, Long> sorted = new TreeMap<>(positions);
+        return new LogVector(
+                sorted.keySet().stream().mapToLong(it -> it).toArray(),
+                sorted.values().stream().mapToLong(it -> it).toArray());
     }
 
     public long at(long log) {

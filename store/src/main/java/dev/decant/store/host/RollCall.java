@@ -1,9 +1,7 @@
 package dev.decant.store.host;
 
 import dev.decant.protocol.support.Async;
-import dev.decant.store.call.Handlers;
 import dev.decant.store.call.NodeCalls;
-import dev.decant.store.call.NodeCalls.Heard;
 import dev.decant.store.call.NodeCalls.Roll;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
@@ -20,16 +18,15 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Finds out that this machine was resumed from a snapshot, whose memory vouches for its old disk. The node calls out a number to a
- * few witnesses, and the number rises only by an answer. So a witness that has heard a greater one has heard this node's future.
+ * Finds out that this machine was resumed from a snapshot, whose memory vouches for its old disk. The node tells a few
+ * {@linkplain Witness witnesses} how far its logs have come, and tells each one more only after an answer. So one that has heard more
+ * has heard this node's future, however much the node has written since.
  */
 final class RollCall {
     private static final int NEAR_WITNESSES = 4;
-    private static final int MOST_CALLERS = 10_000;
 
-    private static final class Witness {
-        long number;
-        long start;
+    private static final class Called {
+        LogVector toTell = LogVector.EMPTY;
         boolean isAsked;
         boolean hasFailed;
     }
@@ -37,57 +34,46 @@ final class RollCall {
     private final StoreClient store;
     private final NodeRef self;
     private final Supplier<List<HostedReplica>> hosted;
-    private final long start;
-    private final Map<NodeRef, Heard> callers = new HashMap<>();
-    private final Map<NodeRef, Witness> witnesses = new HashMap<>();
-    private List<LogVector> vectors = List.of();
+
+    /** By name, and for the whole run: one that was told less than before would accuse this node. */
+    private final Map<String, Called> witnesses = new HashMap<>();
+
+    private LogVector opened = LogVector.EMPTY;
+    private LogVector reached = LogVector.EMPTY;
     private int fullRounds;
     private long turn;
 
-    RollCall(StoreClient store, NodeRef self, long start, Supplier<List<HostedReplica>> hosted) {
+    RollCall(StoreClient store, NodeRef self, Supplier<List<HostedReplica>> hosted) {
         this.store = store;
         this.self = self;
-        this.start = start;
         this.hosted = hosted;
     }
 
-    void serve(Handlers handlers) {
-        handlers.on(NodeCalls.ROLL, (site, roll) -> {
-            if (callers.size() > MOST_CALLERS) {
-                callers.clear();
-            }
-            return CompletableFuture.completedFuture(callers.merge(
-                    roll.node(),
-                    new Heard(start, roll.number(), roll.start() == start ? roll.number() : 0),
-                    (old, now) -> new Heard(
-                            start,
-                            Math.max(old.greatest(), now.greatest()),
-                            Math.max(old.confirmed(), now.confirmed()))));
-        });
+    /** Before the run writes anything. */
+    void begin(LocalReplica run) {
+        opened = opened.raise(run.unwritten());
     }
 
     /** A node at rest has nothing new to forget, and so calls only one of those that answer. After a write, all need two calls. */
     CompletableFuture<Void> round() {
-        List<LogVector> now = hosted.get().stream()
-                .flatMap(it -> it.replica().current().stream())
-                .map(LocalReplica::vector)
-                .toList();
-        fullRounds = now.equals(vectors) ? Math.max(0, fullRounds - 1) : 2;
-        vectors = now;
+        LogVector now = unwritten();
+        fullRounds = now.equals(reached) ? Math.max(0, fullRounds - 1) : 2;
+        reached = now;
         List<NodeRef> chosen = choose();
-        witnesses.keySet().retainAll(chosen);
         turn++;
         for (int i = 0; i < chosen.size(); i++) {
-            NodeRef node = chosen.get((int) ((turn + i) % chosen.size()));
-            Witness witness = witnesses.computeIfAbsent(node, it -> new Witness());
-            if (!witness.isAsked) {
-                call(node, witness);
-                if (fullRounds == 0 && !witness.hasFailed) {
-                    break;
-                }
+            if (call(chosen.get((int) ((turn + i) % chosen.size()))) && fullRounds == 0) {
+                break;
             }
         }
         return Async.done();
+    }
+
+    private LogVector unwritten() {
+        return hosted.get().stream()
+                .flatMap(it -> it.replica().current().stream())
+                .map(LocalReplica::unwritten)
+                .reduce(LogVector.EMPTY, LogVector::raise);
     }
 
     private List<NodeRef> choose() {
@@ -107,33 +93,50 @@ final class RollCall {
                 .toList();
     }
 
-    private void call(NodeRef node, Witness witness) {
+    /** Says whether an answer can be expected. */
+    private boolean call(NodeRef node) {
+        Called witness = witnesses.computeIfAbsent(node.name(), first -> new Called());
+        LogVector told = witness.toTell.raise(opened).lower(unwritten());
+        if (witness.isAsked || told.isEmpty()) {
+            return false;
+        }
         witness.isAsked = true;
-        Async.whenEnded(
-                store.quorums()
-                        .peers()
-                        .call(
-                                node,
-                                NodeCalls.ROLL,
-                                new Roll(self, witness.number, witness.start),
-                                store.limits().callTimeout()),
-                (heard, failure) -> {
+        store.quorums()
+                .peers()
+                .call(
+                        node,
+                        NodeCalls.ROLL,
+                        new Roll(node.name(), told),
+                        store.limits().callTimeout())
+                .whenComplete((heard, failure) -> {
+                    boolean hasBroken = failure != null && !witness.hasFailed;
                     witness.isAsked = false;
                     witness.hasFailed = failure != null;
-                    if (failure == null && witness.equals(witnesses.get(node))) {
-                        judge(node, witness, heard);
+                    if (failure == null) {
+                        judge(node, witness, told, heard.reached());
+                    } else if (hasBroken) {
+                        // A broken connection is the first thing that a resumed machine meets.
+                        choose().forEach(this::call);
                     }
                 });
+        return !witness.hasFailed;
     }
 
-    private void judge(NodeRef node, Witness witness, Heard heard) {
-        if (witness.number > 0 && heard.confirmed() > witness.number) {
-            witnesses.clear();
-            hosted.get()
-                    .forEach(it -> it.replica()
-                            .distrust("node " + node.name() + " shows that its machine was resumed from a snapshot"));
+    private void judge(NodeRef node, Called witness, LogVector told, LogVector heard) {
+        LogVector now = unwritten();
+        for (long log : told.logs()) {
+            if (heard.at(log) <= told.at(log)) {
+                witness.toTell = witness.toTell.raise(LogVector.of(log, now.at(log)));
+            } else if (now.at(log) > 0) {
+                hosted.get()
+                        .forEach(it -> it.replica()
+                                .distrust(
+                                        "node " + node.name() + " shows that its machine was resumed from a snapshot"));
+                return;
+            }
         }
-        witness.start = heard.start();
-        witness.number = Math.max(witness.number, heard.greatest()) + 1;
+        if (!told.logs().containsAll(now.logs())) {
+            call(node);
+        }
     }
 }

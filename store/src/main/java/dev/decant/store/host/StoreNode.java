@@ -47,6 +47,7 @@ public final class StoreNode implements Network.Service {
     private final PlannedStop plannedStop;
     private final UnusedGroups unused;
     private final Knocks knocks;
+    private final RollCall rollCall;
     private final RowRoom room;
     private final PeriodicTask learning;
     private final PeriodicTask renewing;
@@ -114,8 +115,8 @@ public final class StoreNode implements Network.Service {
         transfers.serve(own);
         this.knocks = new Knocks(store, self);
         knocks.serve(own);
-        RollCall rollCall = new RollCall(store, self, start.id(), () -> List.copyOf(hosted.values()));
-        rollCall.serve(own);
+        this.rollCall = new RollCall(store, self, () -> List.copyOf(hosted.values()));
+        new Witness(ports, self.name(), limits.rollCallEvery()).serve(own);
         this.calling = new PeriodicTask(ports.loop(), ports.events(), limits::rollCallEvery, rollCall::round);
         noted.ifPresent(this::recall);
     }
@@ -352,6 +353,8 @@ public final class StoreNode implements Network.Service {
 
     private void equip(LocalReplica run) {
         transfers.serve(run);
+        rollCall.begin(run);
+        ports.loop().execute(calling::hurry);
         if (Group.hasLines(run.self().id().group())) {
             LineKeeper.serve(run, ports, store.limits());
         }

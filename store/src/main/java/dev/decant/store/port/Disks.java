@@ -48,6 +48,12 @@ public interface Disks {
     /** Replaces the note, atomically and in the order of the calls. Done once that is synced. */
     CompletableFuture<Void> keepNote(byte[] note);
 
+    /** What the node had heard of the roll call by its last run, if that is not lost. */
+    Optional<byte[]> witnessed();
+
+    /** A loss of power may leave an earlier one, or none. */
+    CompletableFuture<Void> keepWitnessed(byte[] heard);
+
     /** Writes a file that only an operator reads or deletes. Done once it is synced. */
     CompletableFuture<Void> keepDoubted(String name, byte[] content);
 

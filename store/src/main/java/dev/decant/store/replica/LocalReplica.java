@@ -40,6 +40,9 @@ public interface LocalReplica {
 
     LogVector vector();
 
+    /** The next position of the log that it writes. */
+    LogVector unwritten();
+
     ShardRecord shard(Shard shard);
 
     /** All that it has heard of and not purged, in order. */

@@ -270,6 +270,12 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public LogVector unwritten() {
+        long log = core.state().terms().log();
+        return LogVector.of(log, vector().at(log) + 1);
+    }
+
+    @Override
     public Traces traces() {
         return new Traces(core, trimmer);
     }

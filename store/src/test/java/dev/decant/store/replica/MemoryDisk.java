@@ -124,6 +124,16 @@ final class MemoryDisk implements Disks, Disk, Workers {
     }
 
     @Override
+    public Optional<byte[]> witnessed() {
+        return Optional.empty();
+    }
+
+    @Override
+    public CompletableFuture<Void> keepWitnessed(byte[] heard) {
+        return Async.done();
+    }
+
+    @Override
     public CompletableFuture<Void> keepDoubted(String name, byte[] content) {
         return Async.done();
     }
