@@ -263,6 +263,8 @@ class DamagedFilesTest {
         ingest("m");
         shutDown();
         cut(log, before);
+        // It is not synced, and would otherwise show the loss as damage: see LostTailTest.
+        Files.delete(log.resolveSibling("before-ingest"));
         assertThat(machine.open().proof()).isEmpty();
     }
 
