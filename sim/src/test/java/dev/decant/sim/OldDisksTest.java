@@ -7,7 +7,7 @@ import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
 import org.junit.jupiter.api.Test;
 
-/** What an old disk does where nothing in reach can tell its age. Each is expected to fail. */
+/** Where nothing in reach can tell what a disk has had. Each is expected to fail. */
 class OldDisksTest {
     @Test
     void oneThatHearsNoVoucherSavesNoErasedDocument() {
@@ -35,6 +35,36 @@ class OldDisksTest {
 
         assertThat(told).contains("get k\n  not found").doesNotContain(Story.BROKEN);
         assumeTrue(told.endsWith("  no\n"), "expected to fail: it may be a write's last copy");
+    }
+
+    @Test
+    void aGroupThatWasFoundedOnTwoRemovedNodesNeedsNoOperator() {
+        String told = tell("""
+                deploy east,west
+                wire west-s1 * write:holders* refused
+                add annex@cold at west-s1 &
+                await trap
+                cut west
+                unwire
+                wait 5s
+                node east-cold3 grow,grow
+                wait 10s
+                drain east-cold1
+                drain east-cold2
+                wait 60s
+                node east-cold1,east-cold2 die
+                remove east-cold1
+                remove east-cold2
+                heal
+                wait 3m
+                waits east-cold3
+                give-up in east
+                wait 1m
+                waits east-cold3
+                """);
+
+        assertThat(told).endsWith("  for nothing\n").containsPattern("3m\nwaits.*\n.*(east-cold[12]|for nothing)");
+        assumeTrue(told.contains("for nothing\ngive-up"), "expected to fail: those two may have voted together");
     }
 
     private static String tell(String story) {

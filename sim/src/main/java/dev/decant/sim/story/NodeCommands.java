@@ -5,6 +5,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.sim.nodes.CatalogLoss;
 import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.Folder;
@@ -50,6 +53,7 @@ final class NodeCommands {
             case "copy-disks" -> ringIn(words).forEach(this::copy);
             case "put-back" -> rejoin(List.copyOf(copies.keySet()), this::putBack);
             case "forget-facts" -> loseCatalog(stage.site(words.after("in")));
+            case "forget-collections" -> forgetCollections();
             case "surface" -> {
                 store.surface(words.word(1));
                 stage.world().runFor(ofMillis(500));
@@ -123,6 +127,15 @@ final class NodeCommands {
                         .filter(member -> member.node().equals(old))
                         .map(member -> store.operator().nameSuccessor(member, node))
                         .toList());
+    }
+
+    /** As if release 0.4.0 had made them, which left no notes. */
+    private void forgetCollections() {
+        MetadataStore catalog = store.operator().clientIn(0).metadata();
+        MetadataPartition notes = MetadataPartition.inGroup("collected", StoryWorld.TABLE + "/1");
+        List<MetadataRow> all = stage.world().await(catalog.read(notes, "", 100));
+        String last = all.get(all.size() - 1).key();
+        stage.world().await(catalog.erase(notes, all.get(0).key(), last + "0", Long.MAX_VALUE / 2));
     }
 
     private void loseCatalog(int site) {

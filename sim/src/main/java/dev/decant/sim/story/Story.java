@@ -72,6 +72,7 @@ public final class Story {
             case "await" -> await(words);
             case "join" -> answer(background.remove());
             case "seen" -> say(timesSeen(words.word(1)) > 0 ? "yes" : "no");
+            case "waits" -> say(waitOf(words.word(1)));
             case "end" -> end();
             default -> act(words);
         }
@@ -165,6 +166,14 @@ public final class Story {
         Optional<Storage> primary = requireNonNull(primaries.get(StoryWorld.TABLE));
         say("every promise held; the table "
                 + primary.map(it -> "is on " + StoryWorld.nameOf(it)).orElse("is gone"));
+    }
+
+    private String waitOf(String node) {
+        return world.nodes().node(node).node().report().replicas().stream()
+                .map(NodeCalls.ReplicaReport::waitingFor)
+                .filter(it -> !it.isEmpty())
+                .findFirst()
+                .orElse("for nothing");
     }
 
     private long timesSeen(String path) {

@@ -23,10 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,7 +95,8 @@ class DamagedFilesTest {
         List<Path> files = machine.files("(?!staging).*");
         assertThat(files).hasSizeGreaterThan(7);
         for (Path file : files) {
-            boolean matters = !file.getFileName().toString().matches("LOCK|IDENTITY|identity|CURRENT|OPTIONS.*");
+            boolean matters =
+                    !file.getFileName().toString().matches("LOCK|IDENTITY|identity|CURRENT|OPTIONS.*|before-ingest");
             assertThat(after(() -> Files.delete(file)) != Outcome.WHOLE)
                     .as("%s", file)
                     .isEqualTo(matters);
@@ -252,6 +256,34 @@ class DamagedFilesTest {
                     machine.restart(true);
                 }))
                 .isEqualTo(isWrittenAfterwards ? Outcome.DAMAGED : Outcome.OLD);
+    }
+
+    /** Sectors reach the disk in any order, and the file's length at any time. */
+    @RepeatedTest(40)
+    void aLossOfPowerKeepsAnySectorsOfTheLastWrite(RepetitionInfo seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed.getCurrentRepetition());
+        write("x", 1 + random.nextInt(50));
+        Path log = last(LOG);
+        int synced = (int) Files.size(log);
+        write("y", 4 << random.nextInt(8));
+        shutDown();
+
+        assertThat(after(() -> {
+                    byte[] bytes = Files.readAllBytes(log);
+                    int sector = random.nextBoolean() ? 512 : 4096;
+                    int surelyLost = random.nextInt(synced, bytes.length) / sector * sector;
+                    double share = random.nextDouble();
+                    for (int at = synced / sector * sector; at < bytes.length; at += sector) {
+                        if (at == surelyLost || random.nextDouble() < share) {
+                            Arrays.fill(bytes, Math.max(at, synced), Math.min(at + sector, bytes.length), (byte) 0);
+                        }
+                    }
+                    Files.write(
+                            log,
+                            random.nextBoolean() ? bytes : Arrays.copyOf(bytes, random.nextInt(synced, bytes.length)));
+                    machine.restart(true);
+                }))
+                .isEqualTo(Outcome.OLD);
     }
 
     /** The ingest records the last sequence number in the MANIFEST, so that number would not show the loss. */

@@ -603,6 +603,28 @@ class RocksDisksTest {
         }
     }
 
+    @Test
+    void holdsThatComeAndGoOnMoreDisksThanThreadsLeaveNoneStuck() throws Exception {
+        List<RocksDisk> disks = new ArrayList<>();
+        for (int group = 0; group <= Env.getDefault().getBackgroundThreads(Priority.LOW) + 1; group++) {
+            ReplicaId id = new ReplicaId(Group.FIRST_DRAWN + group, "a", 0, 0);
+            disks.add((RocksDisk) await(machine.disks.open(DiskContract.CLUSTER, id, false, failure -> {})));
+        }
+        for (int hold = 0; hold < 8; hold++) {
+            Collections.rotate(disks, 1);
+            disks.forEach(RocksDisksTest::makeCompactionDueAtTheGate);
+            for (boolean isHeld : List.of(true, false, true, false)) {
+                machine.isHeld = isHeld;
+                CompletableFuture.runAsync(machine.disks.upkeep()::paceCompaction)
+                        .get(2, TimeUnit.MINUTES);
+            }
+            while (disks.stream().anyMatch(it -> uncompactedFiles(it) >= 4)) {
+                Thread.sleep(5);
+            }
+        }
+        assertThat(disks).allMatch(it -> it.database().gate().waiting() == 0);
+    }
+
     private static void makeCompactionDueAtTheGate(RocksDisk disk) {
         disk.database().gate().setShut(true);
         for (int i = 0; i < 4; i++) {
