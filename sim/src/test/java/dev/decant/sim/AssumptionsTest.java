@@ -32,12 +32,13 @@ class AssumptionsTest {
     }
 
     @Test
-    void oldDisksThatShowNoSignWaitForASilentReplica() {
+    void oldDisksThatNoWitnessKnowsWaitForASilentReplica() {
         String told = tell("""
                 deploy east,west
                 create hot/1
                 await table
                 wait 5s
+                wire west-hot* east-hot* roll refused
                 node west-hot* copy
                 wire east-hot* * pull,catch-up,fetch refused
                 wire east-hot3 west-* * open

@@ -6,6 +6,7 @@ import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
 import dev.decant.store.replica.LocalReplica;
@@ -24,6 +25,7 @@ final class HostedReplica implements Roster {
     private final Holder self;
     private final StoreClient store;
     private final SiteLease lease;
+    private final RollCall rollCall;
     private final BooleanSupplier hasSeenFounding;
     private final BooleanSupplier isRemoved;
     private final Replica replica;
@@ -37,6 +39,7 @@ final class HostedReplica implements Roster {
             Group group,
             StoreClient store,
             SiteLease lease,
+            RollCall rollCall,
             BooleanSupplier hasSeenFounding,
             BooleanSupplier isRemoved,
             Function<Roster, Replica> make) {
@@ -44,6 +47,7 @@ final class HostedReplica implements Roster {
         this.group = group;
         this.store = store;
         this.lease = lease;
+        this.rollCall = rollCall;
         this.hasSeenFounding = hasSeenFounding;
         this.isRemoved = isRemoved;
         this.replica = make.apply(this);
@@ -148,6 +152,11 @@ final class HostedReplica implements Roster {
     @Override
     public CompletableFuture<Boolean> isSiteNewTo(String other) {
         return new SiteAdder(store).isUncountedIn(other);
+    }
+
+    @Override
+    public CompletableFuture<LogVector> callWitnesses(LogVector reached) {
+        return rollCall.callAll(this, reached);
     }
 
     @Override

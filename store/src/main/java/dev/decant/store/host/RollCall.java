@@ -2,6 +2,7 @@ package dev.decant.store.host;
 
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.NodeCalls;
+import dev.decant.store.call.NodeCalls.Heard;
 import dev.decant.store.call.NodeCalls.Roll;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
@@ -9,6 +10,7 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.replica.LocalReplica;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -86,11 +88,30 @@ final class RollCall {
                 .flatMap(it -> it.group().candidatesIn(self.site()).stream())
                 .map(Holder::node)
                 .filter(it -> !it.name().equals(self.name()));
-        Stream<NodeRef> far = all.stream()
-                .flatMap(it -> it.otherSites().stream()
-                        .map(site -> it.group().admitted(site, it.self().seat()).node()));
+        Stream<NodeRef> far = all.stream().flatMap(RollCall::sameSeatsElsewhere);
         return Stream.concat(near.distinct().limit(NEAR_WITNESSES), far.limit(1))
                 .toList();
+    }
+
+    private static Stream<NodeRef> sameSeatsElsewhere(HostedReplica own) {
+        return own.otherSites().stream()
+                .map(site -> own.group().admitted(site, own.self().seat()).node());
+    }
+
+    /** For logs that this node does not write now. With an empty disk it may not know its usual witnesses yet. */
+    CompletableFuture<LogVector> callAll(HostedReplica own, LogVector told) {
+        LogVector[] heard = {told};
+        return Async.map(
+                        Stream.concat(choose().stream(), sameSeatsElsewhere(own))
+                                .distinct()
+                                .toList(),
+                        node -> Async.bestEffort(tell(node, told, store.limits().probeEvery())
+                                .thenAccept(it -> heard[0] = heard[0].raise(it.reached()))))
+                .thenApply(asked -> heard[0]);
+    }
+
+    private CompletableFuture<Heard> tell(NodeRef node, LogVector told, Duration timeout) {
+        return store.quorums().peers().call(node, NodeCalls.ROLL, new Roll(node.name(), told), timeout);
     }
 
     /** Says whether an answer can be expected. */
@@ -101,24 +122,17 @@ final class RollCall {
             return false;
         }
         witness.isAsked = true;
-        store.quorums()
-                .peers()
-                .call(
-                        node,
-                        NodeCalls.ROLL,
-                        new Roll(node.name(), told),
-                        store.limits().callTimeout())
-                .whenComplete((heard, failure) -> {
-                    boolean hasBroken = failure != null && !witness.hasFailed;
-                    witness.isAsked = false;
-                    witness.hasFailed = failure != null;
-                    if (failure == null) {
-                        judge(node, witness, told, heard.reached());
-                    } else if (hasBroken) {
-                        // A broken connection is the first thing that a resumed machine meets.
-                        choose().forEach(this::call);
-                    }
-                });
+        Async.whenEnded(tell(node, told, store.limits().callTimeout()), (heard, failure) -> {
+            boolean hasBroken = failure != null && !witness.hasFailed;
+            witness.isAsked = false;
+            witness.hasFailed = failure != null;
+            if (failure == null) {
+                judge(node, witness, told, heard.reached());
+            } else if (hasBroken) {
+                // A broken connection is the first thing that a resumed machine meets.
+                choose().forEach(this::call);
+            }
+        });
         return !witness.hasFailed;
     }
 

@@ -331,6 +331,7 @@ public final class StoreNode implements Network.Service {
                         group,
                         store,
                         lease,
+                        rollCall,
                         () -> hasSeenFounding,
                         () -> isRemoved,
                         roster -> new Replica(new ReplicaContext(

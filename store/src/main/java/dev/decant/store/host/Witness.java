@@ -73,12 +73,12 @@ final class Witness {
         if (hasNews && !isKeeping) {
             hasNews = false;
             isKeeping = true;
-            Async.bestEffort(ports.disks().keepWitnessed(Tagged.encode(new Heard(LogVector.of(reached)))))
+            Async.detach(Async.bestEffort(ports.disks().keepWitnessed(Tagged.encode(new Heard(LogVector.of(reached)))))
                     .thenCompose(kept -> Async.sleep(ports.loop(), keepWithin))
                     .thenRun(() -> {
                         isKeeping = false;
                         keepSoon();
-                    });
+                    }));
         }
     }
 }

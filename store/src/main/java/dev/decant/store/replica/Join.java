@@ -14,8 +14,10 @@ import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
 import dev.decant.store.replica.Meetings.Met;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,7 +40,9 @@ final class Join {
     private final List<Answer<?>> answers = new ArrayList<>();
 
     /** Of the other admitted holders that it has met. */
-    private final List<LossSigns> signs = new ArrayList<>();
+    private final Map<Holder, LossSigns> signs = new LinkedHashMap<>();
+
+    private LossSigns ownSigns = LossSigns.NONE;
 
     private final List<ShardRecord> missed = new ArrayList<>();
     private Supplier<String> waitingFor = () -> "";
@@ -77,7 +81,9 @@ final class Join {
                 }))
                 .thenCompose(met -> recordMissedShards())
                 .thenCompose(met -> isInDoubt()
-                        ? remains.takeBack().thenCompose(taken -> lookFurther()).thenCompose(looked -> recordAnyLoss())
+                        ? remains.takeBack(Optional.empty())
+                                .thenCompose(taken -> lookFurther())
+                                .thenCompose(looked -> recordAnyLoss())
                         : Async.done())
                 .thenRun(this::requireQuorums)
                 .thenCompose(agreed ->
@@ -254,7 +260,7 @@ final class Join {
 
     private Met noteSigns(Met met) {
         if (met.answer().from().admitted()) {
-            met.answer().body().signs().ifPresent(signs::add);
+            met.answer().body().signs().ifPresent(it -> signs.put(met.answer().from(), it));
         }
         return met;
     }
@@ -264,14 +270,35 @@ final class Join {
         OtherSites voters = new OtherSites(
                 core, links, follower, lacksCatalog() ? OtherSites.Need.FIRST_CATALOG : OtherSites.Need.TWO_VOTERS);
         return cover(voters)
+                .thenCompose(covered -> hearWitnesses())
                 .thenCompose(covered ->
                         disksThatLostRows() >= 2 ? isInUse(voters.heard()) : CompletableFuture.completedFuture(false))
                 .thenCompose(mayLack -> mayLack ? coverEveryReplica() : Async.done());
     }
 
+    /** A neighbour that has begun to vote has dropped its signs, but has taken whatever they called for. */
+    private CompletableFuture<Void> hearWitnesses() {
+        return CompletableFuture.allOf(
+                new Testimony(core).signs().thenAccept(own -> ownSigns = own),
+                Async.map(
+                        List.copyOf(signs.keySet()),
+                        other -> Async.bestEffort(
+                                links.call(other, PeerCalls.SIGNS, Call.NOTHING).thenCompose(answer -> {
+                                    signs.merge(other, answer.body(), LossSigns::and);
+                                    return answer.voice().voting()
+                                            ? follower.catchUp(other).thenAccept(taken -> {})
+                                            : Async.done();
+                                }))));
+    }
+
     private CompletableFuture<Void> coverEveryReplica() {
         CompletableFuture<Void> covered = cover(new OtherSites(core, links, follower, OtherSites.Need.EVERY_REPLICA));
-        endIfSiteIsNew(covered, 0);
+        if (signsOfAdmitted()
+                        .filter(it -> it.hasVoted() && it.showLoss(core.state().vector()))
+                        .count()
+                < 2) {
+            endIfSiteIsNew(covered, 0);
+        }
         return covered;
     }
 
@@ -327,7 +354,9 @@ final class Join {
 
     private Stream<LossSigns> signsOfAdmitted() {
         boolean isAdmitted = core.context().isAdmitted(core.roster().group());
-        return Stream.concat(core.state().terms().signs().filter(own -> isAdmitted).stream(), signs.stream());
+        return Stream.concat(
+                core.state().terms().signs().filter(own -> isAdmitted).map(ownSigns::and).stream(),
+                signs.values().stream());
     }
 
     private CompletableFuture<Void> cover(OtherSites sites) {

@@ -126,20 +126,15 @@ final class OtherSites {
         if (covered.isDone() || !missing.containsKey(site)) {
             return;
         }
-        Async.whenEnded(
-                Async.call(() -> marksOf(site))
-                        .thenCompose(marks -> Async.forEach(marks, 1, this::cover)
-                                .thenRun(() -> hasCoveredVoters |=
-                                        marks.stream().anyMatch(it -> it.voice().voting()))),
-                (done, failure) -> {
-                    if (failure != null) {
-                        core.reportIfBug(failure);
-                        missing.replace(site, " (" + Async.cause(failure).getMessage() + ")");
-                        core.after(core.restAfter(failures), () -> attempt(site, failures + 1));
-                    } else if (missing.remove(site) != null && missing.isEmpty()) {
-                        covered.complete(null);
-                    }
-                });
+        Async.whenEnded(Async.call(() -> coverSite(site)), (done, failure) -> {
+            if (failure != null) {
+                core.reportIfBug(failure);
+                missing.replace(site, " (" + Async.cause(failure).getMessage() + ")");
+                core.after(core.restAfter(failures), () -> attempt(site, failures + 1));
+            } else if (missing.remove(site) != null && missing.isEmpty()) {
+                covered.complete(null);
+            }
+        });
     }
 
     private CompletableFuture<Void> cover(Answer<Position> mark) {
@@ -149,7 +144,8 @@ final class OtherSites {
                 : follower.catchUp(mark.from()).thenAccept(answer -> Links.requireSameRun(mark, answer));
     }
 
-    private CompletableFuture<List<Answer<Position>>> marksOf(String site) {
+    /** The third replica is not needed, but may be the only one to show that disks here are old. */
+    private CompletableFuture<Void> coverSite(String site) {
         CompletableFuture<List<Answer<Position>>> enough = new CompletableFuture<>();
         List<Answer<Position>> heard = new ArrayList<>();
         CompletableFuture<List<Answer<Position>>> all = Async.map(
@@ -163,7 +159,13 @@ final class OtherSites {
                     return answer;
                 }));
         Futures.relay(all, enough);
-        return enough;
+        return enough.thenCompose(marks -> Async.forEach(marks, 1, this::cover)
+                        .thenRun(() -> hasCoveredVoters |=
+                                marks.stream().anyMatch(it -> it.voice().voting())))
+                .thenCompose(taken -> CompletableFuture.anyOf(
+                        Async.bestEffort(all),
+                        Async.sleep(core.loop(), core.limits().probeEvery())))
+                .thenCompose(waited -> Async.bestEffort(Async.forEach(List.copyOf(heard), 1, this::cover)));
     }
 
     private static boolean areEnough(Voice one, Voice other) {

@@ -2,22 +2,26 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Revival;
 import dev.decant.store.format.Shard;
-import dev.decant.store.replica.PendingRows.Place;
+import dev.decant.store.replica.PeerCalls.Announce;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * replica's vote, so two that are damaged do not wait for each other.
  */
 final class OwnRemains {
-    private record Taken(RemainsSnapshot folder, Shard shard) {}
+    /** So many pages may go into the reserve of a disk that the folder itself has filled. */
+    private static final int PAGES_OF_THE_RESERVE = 4;
+
+    /** @param join a neighbour's, or empty for the replica's own */
+    private record Taken(RemainsSnapshot folder, Shard shard, Optional<Announce> join) {}
 
     private final Core core;
     private final Follower follower;
@@ -35,6 +43,7 @@ final class OwnRemains {
     private final ConcurrencyLimiter turns = new ConcurrencyLimiter(() -> 1);
     private @Nullable CompletableFuture<List<RemainsSnapshot>> folders;
     private boolean isTaking;
+    private long takenBytes;
 
     OwnRemains(Core core, Follower follower) {
         this.follower = follower;
@@ -60,19 +69,24 @@ final class OwnRemains {
         return isTaking;
     }
 
-    CompletableFuture<Void> takeBack() {
+    /**
+     * For a neighbour's join it leaves out the rows that either neighbour has, as the disk may have no room for the folder twice.
+     * One that loses them again takes a new term, and asks again.
+     */
+    CompletableFuture<Void> takeBack(Optional<Announce> join) {
         if (Revival.in(core.state().group()) == Revival.NONE) {
             return Async.done();
         }
         return turns.pass(() -> folders()
-                .thenCompose(all -> Async.forEach(all, 1, this::takeBack))
+                .thenCompose(all -> Async.forEach(all, 1, it -> takeBack(it, join)))
                 .whenComplete((done, failure) -> isTaking = false));
     }
 
-    private CompletableFuture<Void> takeBack(RemainsSnapshot folder) {
+    private CompletableFuture<Void> takeBack(RemainsSnapshot folder, Optional<Announce> join) {
         isTaking = true;
         Set<Shard> shards = new TreeSet<>(folder.shardsAmong(core.state().shards(it -> true)));
-        shards.removeIf(it -> taken.contains(new Taken(folder, it)));
+        shards.removeIf(it ->
+                taken.contains(new Taken(folder, it, Optional.empty())) || taken.contains(new Taken(folder, it, join)));
         return folder.remains()
                 .markNeeded()
                 .thenCompose(marked -> Async.forEach(
@@ -80,20 +94,25 @@ final class OwnRemains {
                         1,
                         shard -> (Revival.in(shard.group()) == Revival.UNHEARD
                                         ? hearTheOthers().thenCompose(heard -> takeBackUnheard(folder, shard))
-                                        : takeBack(folder, shard))
-                                .thenRun(() -> taken.add(new Taken(folder, shard)))));
+                                        : takeBack(folder, shard, join.isPresent() ? admittedNeighbours() : List.of()))
+                                .thenRun(() -> taken.add(new Taken(
+                                        folder,
+                                        shard,
+                                        join.filter(it -> Revival.in(shard.group()) != Revival.UNHEARD))))));
+    }
+
+    private List<Holder> admittedNeighbours() {
+        return core.context().neighbours().stream().filter(Holder::admitted).toList();
     }
 
     /** The join for which this is done needs the neighbours too. It may be told to go on without the other sites. */
     private CompletableFuture<Void> hearTheOthers() {
         Group group = core.roster().group();
-        List<Holder> near =
-                core.context().neighbours().stream().filter(Holder::admitted).toList();
         List<Holder> far = core.roster().otherSites().stream()
                 .flatMap(site -> group.candidatesIn(site).stream())
                 .toList();
         ConcurrencyLimiter inTurn = new ConcurrencyLimiter(() -> 1);
-        return Async.forEach(near, 1, follower::catchUp)
+        return Async.forEach(admittedNeighbours(), 1, follower::catchUp)
                 .thenCompose(heard -> Async.map(
                         far,
                         it -> Async.bestEffort(core.peers()
@@ -122,12 +141,12 @@ final class OwnRemains {
                                         .flatMap(key -> folder.get(shard, key).stream())
                                         .toList());
                     })
-                    .thenCompose(rows -> writeIfLacking(shard, rows));
+                    .thenCompose(rows -> writeIfLacking(shard, rows, List.of()));
         });
     }
 
     /** What only fills had brought is copied from a replica that has the fill, with its lineage. */
-    private CompletableFuture<Void> takeBack(RemainsSnapshot folder, Shard shard) {
+    private CompletableFuture<Void> takeBack(RemainsSnapshot folder, Shard shard, List<Holder> others) {
         var rest = new Object() {
             Optional<Key> from = Optional.of(Key.first(shard.range().from()));
         };
@@ -142,26 +161,65 @@ final class OwnRemains {
                                     folder.loggedRows(shard, from, core.limits().pageBytes(), rows::add))
                             .thenCompose(next -> {
                                 rest.from = next;
-                                return writeIfLacking(shard, rows);
+                                return writeIfLacking(shard, rows, others);
                             });
                 });
     }
 
-    private CompletableFuture<Void> writeIfLacking(Shard shard, List<Row> rows) {
+    private CompletableFuture<Void> writeIfLacking(Shard shard, List<Row> rows, List<Holder> others) {
         return core.reader().heads(Rows.places(shard, rows)).thenCompose(heads -> {
             List<Row> lacking = IntStream.range(0, rows.size())
                     .filter(i -> heads.get(i)
                             .filter(it -> it.head().covers(rows.get(i).head()))
                             .isEmpty())
                     .mapToObj(rows::get)
-                    .toList();
-            List<Place> places = Rows.places(shard, lacking);
-            return core.queue()
-                    .submitInParts(WriteQueue.Kind.STREAM, places, Rows.weight(lacking), (commit, from, to) -> {
-                        if (!commit.isSealed(shard)) {
-                            lacking.subList(from, to).forEach(row -> commit.write(shard, row, Origin.REPEATED));
-                        }
-                    });
+                    .collect(Collectors.toCollection(ArrayList::new));
+            return Async.forEach(others, 1, other -> strikeThoseOf(other, shard, lacking))
+                    .thenCompose(struck -> write(shard, lacking));
         });
+    }
+
+    /** @param rows in key order */
+    private CompletableFuture<Void> strikeThoseOf(Holder other, Shard shard, List<Row> rows) {
+        var rest = new Object() {
+            Optional<Key> from = rows.stream().map(Row::key).findFirst();
+        };
+        return Async.repeatWhile(
+                () -> rest.from.isPresent(),
+                () -> core.peers()
+                        .call(
+                                other,
+                                PeerCalls.COMPARE,
+                                new PeerCalls.Compare(shard, rest.from.orElseThrow()),
+                                core.limits().callTimeout())
+                        .thenApply(Answer::body)
+                        .thenAccept(page -> {
+                            Map<Key, RowHead> heads =
+                                    page.heads().stream().collect(Collectors.toMap(RowHead::key, it -> it));
+                            rows.removeIf(row -> page.sealed()
+                                    || Optional.ofNullable(heads.get(row.key()))
+                                            .filter(it -> it.covers(row.head()))
+                                            .isPresent());
+                            rest.from = page.next()
+                                    .flatMap(next -> rows.stream()
+                                            .map(Row::key)
+                                            .filter(it -> it.compareTo(next) >= 0)
+                                            .findFirst());
+                        }));
+    }
+
+    private CompletableFuture<Void> write(Shard shard, List<Row> rows) {
+        if (rows.isEmpty()) {
+            return Async.done();
+        }
+        takenBytes += Rows.weight(rows);
+        long needingRoom =
+                takenBytes > (long) PAGES_OF_THE_RESERVE * core.limits().pageBytes() ? Rows.weight(rows) : 0;
+        return core.queue()
+                .submitInParts(WriteQueue.Kind.STREAM, Rows.places(shard, rows), needingRoom, (commit, from, to) -> {
+                    if (!commit.isSealed(shard)) {
+                        rows.subList(from, to).forEach(row -> commit.write(shard, row, Origin.REPEATED));
+                    }
+                });
     }
 }

@@ -39,6 +39,10 @@ final class PeerCalls {
     static final Call<Audit, Audited> AUDIT =
             call(29, "audit", Audit.class, Audited.class).in(Lane.BULK);
 
+    /** With what its node's witnesses add. */
+    static final Call<Call.Nothing, LossSigns> SIGNS =
+            new Call<>(148, "signs", Callee.REPLICA, Lane.STREAM, Call.Nothing.class, LossSigns.class);
+
     private PeerCalls() {}
 
     private static <Q extends Record, A extends Record> Call<Q, A> call(

@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.store.format.Group;
+import dev.decant.store.format.LogVector;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,11 @@ public interface Roster {
     /** Whether that site's catalog shows that this site is being added, and has surely acknowledged nothing yet. */
     default CompletableFuture<Boolean> isSiteNewTo(String other) {
         return CompletableFuture.completedFuture(false);
+    }
+
+    /** Tells the node's witnesses of these positions, and gives the greatest that those which answer soon have heard. */
+    default CompletableFuture<LogVector> callWitnesses(LogVector reached) {
+        return CompletableFuture.completedFuture(reached);
     }
 
     /** Whether an operator has removed its node. It then votes no more, but still answers its neighbours. */

@@ -22,8 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether a replica votes, and in which term. One that cannot prove that it has forgotten nothing joins until it may. */
 final class Vote {
-    /** What the disk keeps in the machine's memory, beside its count of syncs. */
-    record Note(@Tag(1) Term term, @Tag(2) boolean voting) {}
+    /**
+     * What the disk keeps in the machine's memory, beside its count of syncs.
+     *
+     * @param until the successor's term that has ended its vote
+     */
+    record Note(
+            @Tag(1) Term term,
+            @Tag(2) boolean voting,
+            @Tag(64) Optional<Term> until) {
+        Note(Term term, boolean voting) {
+            this(term, voting, Optional.empty());
+        }
+    }
 
     static final byte[] NOT_VOTING = Tagged.encode(new Note(Term.NONE, false));
 
@@ -67,6 +78,17 @@ final class Vote {
             }
         }
         lastKnown = known;
+        if (hasVoted && latestOfOwnSeat().rank() > joinedIn.rank()) {
+            core.disk().vouch(noteOfPredecessor());
+        }
+    }
+
+    private byte[] noteOfPredecessor() {
+        return Tagged.encode(new Note(core.state().terms().own(), false, Optional.of(latestOfOwnSeat())));
+    }
+
+    private boolean isProven(byte[] note) {
+        return core.disk().proof().filter(it -> Arrays.equals(it, note)).isPresent();
     }
 
     private PeerCalls.Known answerTo(PeerCalls.Announce announce) {
@@ -81,9 +103,11 @@ final class Vote {
     /** Done once the replica has a term in which it may answer. */
     CompletableFuture<Void> open() {
         Layout.Terms terms = core.state().terms();
-        byte[] voted = Tagged.encode(new Note(terms.own(), true));
-        boolean isProven =
-                core.disk().proof().filter(it -> Arrays.equals(it, voted)).isPresent();
+        if (isProven(noteOfPredecessor())) {
+            replaced.put(core.self().seat(), terms.own());
+            return Async.done();
+        }
+        boolean isProven = isProven(Tagged.encode(new Note(terms.own(), true)));
         if (!terms.own().equals(Term.NONE) && !isOut() && (isProven || !Safeguard.VOTE_NEEDS_PROOF.holds())) {
             vote(terms.own());
             return Async.done();
@@ -113,12 +137,13 @@ final class Vote {
         noteTerms();
         core.disk().vouch(Tagged.encode(new Note(term, true)));
         joinedIn = term;
-        if (core.state().terms().signs().isPresent()) {
-            Async.detach(core.queue().submit(Commit::dropLossSigns));
-        }
+        Optional<LossSigns> past = core.state().terms().signs();
+        Async.detach((past.isPresent() ? core.queue().submit(Commit::dropLossSigns) : Async.done())
+                .thenRun(() -> new Testimony(core).tellOfVote(past.orElse(LossSigns.NONE))));
     }
 
     void serve(Handlers handlers) {
+        handlers.on(PeerCalls.SIGNS, (site, nothing) -> new Testimony(core).signs());
         handlers.on(PeerCalls.ANNOUNCE, (site, announce) -> {
             if (core.isFar(site) || announce.seat() < 0 || announce.seat() >= Group.FULL_SEATS) {
                 throw new Unavailable("only a neighbour can join it");
@@ -130,7 +155,7 @@ final class Vote {
                 core.context().quorums().groups().doubt(core.state().group());
             }
             // The neighbour is about to take all that this replica has, and may then vote without it.
-            return (isVoting() ? Async.done() : remains.takeBack())
+            return (isVoting() ? Async.done() : remains.takeBack(Optional.of(announce)))
                     .thenCompose(taken -> core.queue().submit(commit -> commit.learn(announce.seat(), announce.term())))
                     .thenApply(synced -> {
                         if (isNews) {

@@ -311,6 +311,69 @@ class JoiningTest {
     }
 
     @Test
+    void aPredecessorThatWasKilledSinceCanStillStandInButNotAfterAReboot() {
+        Term last = a.run().voice().term();
+        PeerCalls.Announce successor = new PeerCalls.Announce(0, new Term(5, 1, 1));
+        assertThat(a.ask(PeerCalls.ANNOUNCE, successor).replaced()).contains(last);
+
+        for (int kills = 0; kills < 2; kills++) {
+            a.kill();
+            a.start();
+            loop.pass(SOON);
+            assertThat(a.ask(PeerCalls.ANNOUNCE, successor).replaced()).contains(last);
+            assertThat(a.run().voice()).matches(it -> !it.voting() && it.term().equals(last));
+        }
+
+        a.losePower();
+        a.start();
+        loop.pass(SOON);
+        assertThat(a.ask(PeerCalls.ANNOUNCE, successor).replaced()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJoinNamesTheFrozenNeighbourForAsLongAsItWaits(boolean isRebuilt) {
+        b.isSilent = true;
+        if (isRebuilt) {
+            a.loseDisk();
+        } else {
+            a.losePower();
+        }
+        a.start();
+        loop.pass(ofSeconds(15));
+
+        for (int looks = 0; looks < 30; looks++) {
+            assertThat(a.replica.waitingFor()).contains("n1");
+            loop.pass(ofMillis(700));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFolderThatFillsItsDiskLetsTheNeighboursJoinWithWhatOnlyItHas(boolean isAnotherDiskLost) {
+        for (int i = 0; i < 12; i++) {
+            loop.await(group.write("site0", group.rows("k" + i, 2, 500_000)));
+        }
+        loop.pass(ofSeconds(5));
+        group.isCut = true;
+        List.of(b, c).forEach(Node::losePower);
+        Row last = group.row("last", 5);
+        loop.await(a.run().write(SHARD, List.of(last), true));
+        a.disk.remains = List.of(new DamagedFolder(a.disk.snapshot()));
+        a.loseDisk();
+        a.disk.freeBytes = 0;
+        if (isAnotherDiskLost) {
+            b.loseDisk();
+        }
+        group.isCut = false;
+
+        List.of(a, b, c).forEach(Node::start);
+
+        loop.until(() -> b.votes() && c.votes(), ofSeconds(30));
+        assertThat(List.of(b, c)).allMatch(it -> it.has(SHARD, last));
+    }
+
+    @Test
     void aDamagedReplicaIsSetAsideAndRebuilt() {
         List<Row> rows = group.rows("k", 5, 5);
         loop.await(group.write("site0", rows));

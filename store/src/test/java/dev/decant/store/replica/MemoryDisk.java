@@ -38,6 +38,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
     Optional<byte[]> vouched = Optional.empty();
     Optional<DiskFailure.Kind> fault = Optional.empty();
     CompletableFuture<Void> hold = Async.done();
+    List<Remains> remains = List.of();
     boolean isStalled;
     long bytes = 1L << 40;
     long freeBytes = bytes;
@@ -97,7 +98,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
 
     @Override
     public CompletableFuture<List<Remains>> remainsOf(long cluster, ReplicaId replica) {
-        return CompletableFuture.completedFuture(List.of());
+        return CompletableFuture.completedFuture(remains);
     }
 
     @Override

@@ -3,15 +3,10 @@ package dev.decant.store.replica;
 import static dev.decant.store.replica.TestGroup.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.protocol.support.Async;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.port.Disk.Column;
-import dev.decant.store.port.DiskSnapshot;
-import dev.decant.store.port.Remains;
 import dev.decant.store.port.StoreLimits;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
 class RemainsSnapshotTest {
@@ -47,45 +42,8 @@ class RemainsSnapshotTest {
     }
 
     private boolean showsAllBeyond(LogVector since) {
-        return new RemainsSnapshot(TestGroup.ID, new Damaged(disk.snapshot()))
+        return new RemainsSnapshot(TestGroup.ID, new DamagedFolder(disk.snapshot()))
                 .originBeyond(SHARD, since)
                 .isPresent();
-    }
-
-    private record Damaged(DiskSnapshot files) implements Remains {
-        @Override
-        public void scan(Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-            files.scan(column, from, to, visitor);
-        }
-
-        @Override
-        public LeftOut leftOut() {
-            return LeftOut.DAMAGE;
-        }
-
-        @Override
-        public boolean isSpare() {
-            return false;
-        }
-
-        @Override
-        public CompletableFuture<Void> markNeeded() {
-            return Async.done();
-        }
-
-        @Override
-        public boolean isGone() {
-            return false;
-        }
-
-        @Override
-        public boolean crowdsDisk() {
-            return false;
-        }
-
-        @Override
-        public CompletableFuture<Void> delete() {
-            return Async.done();
-        }
     }
 }
