@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.row.Key;
-import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.transfer.TransferCalls;
 import java.util.ArrayList;
@@ -38,7 +37,7 @@ class SalvageTest {
             if (!call.call().kind().equals(TransferCalls.HEADS)) {
                 return false;
             }
-            Key first = ((ReplicaCalls.Read) call.call().body()).keys().get(0);
+            Key first = ((TransferCalls.AskHeads) call.call().body()).keys().get(0);
             if (call.address().equals("east-hot2")) {
                 pages.add(first);
             }

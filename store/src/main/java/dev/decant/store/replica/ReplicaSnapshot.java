@@ -76,6 +76,19 @@ public interface ReplicaSnapshot extends AutoCloseable {
 
     Optional<Row> get(Shard shard, Key key);
 
+    /**
+     * Of the rows with these keys, which ascend, but for those that are found corrupt.
+     *
+     * @param isChecked whether a large row is worth loading for that
+     */
+    default List<RowHead> heads(Shard shard, List<Key> keys, Predicate<RowHead> isChecked) {
+        return keys.stream()
+                .flatMap(key -> get(shard, key).stream())
+                .filter(Row::isIntact)
+                .map(Row::head)
+                .toList();
+    }
+
     /** Shows the visitor each row from that key up to, and without, the hash {@code to}, while it returns true. */
     void scan(Shard shard, Key from, long to, Predicate<Row> visitor);
 

@@ -3,6 +3,7 @@ package dev.decant.store.replica;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.RowHead;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -12,8 +13,10 @@ import dev.decant.store.port.DiskSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -92,6 +95,35 @@ final class Snapshot implements ReplicaSnapshot, LogView {
     @Override
     public void scan(Shard shard, Key from, long to, Predicate<Row> visitor) {
         rows.scan(shard, from, to, (key, value) -> visitor.test(rows.row(shard, key, value)));
+    }
+
+    /** They are mostly all the rows of a range, and a scan then costs far less than a read of each. */
+    @Override
+    public List<RowHead> heads(Shard shard, List<Key> keys, Predicate<RowHead> isChecked) {
+        NavigableSet<Key> rest = new TreeSet<>(keys);
+        List<RowHead> heads = new ArrayList<>();
+        BiConsumer<Key, byte[]> add = (key, value) -> {
+            if (Layout.isApart(value) && !isChecked.test(Layout.head(key, value))) {
+                heads.add(Layout.head(key, value));
+            } else {
+                Optional.of(rows.row(shard, key, value)).filter(Row::isIntact).ifPresent(it -> heads.add(it.head()));
+            }
+        };
+        int[] strangersLeft = {keys.size()};
+        rows.scan(shard, rest.first(), rest.last().hash() + 1, (key, value) -> {
+            if (rest.contains(key)) {
+                add.accept(key, value);
+            } else {
+                strangersLeft[0]--;
+            }
+            rest.headSet(key, true).clear();
+            return strangersLeft[0] > 0;
+        });
+        if (strangersLeft[0] <= 0) {
+            rest.forEach(key ->
+                    snapshot.get(Disk.Column.ROWS, Layout.rowKey(shard, key)).ifPresent(it -> add.accept(key, it)));
+        }
+        return heads;
     }
 
     @Override

@@ -184,8 +184,14 @@ final class Handover {
         if (rows.isEmpty()) {
             return Async.done();
         }
-        ReplicaCalls.Read read =
-                new ReplicaCalls.Read(keeper, rows.stream().map(Row::key).toList(), true);
+        TransferCalls.AskHeads read = new TransferCalls.AskHeads(
+                keeper,
+                rows.stream().map(Row::key).toList(),
+                false,
+                rows.stream()
+                        .filter(Row::isIntact)
+                        .map(it -> it.head().fingerprint())
+                        .toList());
         return bench.quorums()
                 .askAll(keeper.group(), bench.siteOf(carry), TransferCalls.HEADS, read)
                 .thenCompose(quorum -> {

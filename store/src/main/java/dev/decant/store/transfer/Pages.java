@@ -12,9 +12,9 @@ import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.TransferCalls.Leaf;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -123,31 +123,9 @@ final class Pages {
                 .toList());
     }
 
-    /**
-     * Of the intact rows with these keys, which ascend. They are mostly all the rows of a range, and a scan then costs far less than a read of each.
-     */
-    static List<RowHead> heads(ReplicaSnapshot snapshot, Shard shard, List<Key> keys) {
-        Workbench.requireFilled(snapshot.shard(shard));
-        NavigableSet<Key> rest = new TreeSet<>(keys);
-        List<RowHead> heads = new ArrayList<>();
-        Consumer<Row> add = row -> {
-            if (row.isIntact()) {
-                heads.add(row.head());
-            }
-        };
-        int[] strangersLeft = {keys.size()};
-        snapshot.scan(shard, rest.first(), rest.last().hash() + 1, row -> {
-            if (rest.contains(row.key())) {
-                add.accept(row);
-            } else {
-                strangersLeft[0]--;
-            }
-            rest.headSet(row.key(), true).clear();
-            return strangersLeft[0] > 0;
-        });
-        if (strangersLeft[0] <= 0) {
-            rest.forEach(key -> snapshot.get(shard, key).ifPresent(add));
-        }
-        return heads;
+    static List<RowHead> heads(ReplicaSnapshot snapshot, TransferCalls.AskHeads ask) {
+        Workbench.requireFilled(snapshot.shard(ask.shard()));
+        Set<Long> checked = new HashSet<>(ask.checked());
+        return snapshot.heads(ask.shard(), ask.keys(), head -> ask.checksAll() || checked.contains(head.fingerprint()));
     }
 }

@@ -66,8 +66,8 @@ public final class TransferCalls {
             new Call<>(65, "usage", Callee.NODE, Lane.CLIENT, AskUsage.class, Usage.class);
 
     /** A carry's read and its write. Unlike a client's, they tell the vector as of then, which its receipt needs. */
-    public static final Call<ReplicaCalls.Read, Heads> HEADS =
-            new Call<>(66, "heads", Callee.VOTER, Lane.BULK, ReplicaCalls.Read.class, Heads.class);
+    public static final Call<AskHeads, Heads> HEADS =
+            new Call<>(66, "heads", Callee.VOTER, Lane.BULK, AskHeads.class, Heads.class);
 
     public static final Call<ReplicaCalls.Write, Heads> KEEP =
             new Call<>(67, "keep", Callee.VOTER, Lane.STREAM, ReplicaCalls.Write.class, Heads.class);
@@ -287,6 +287,16 @@ public final class TransferCalls {
             @Tag(3) Lineage carried,
             @Tag(4) Lineage keeperHad,
             @Tag(9) String site) {}
+
+    /**
+     * @param checksAll as release 0.6.0 asks
+     * @param checked the fingerprints of the caller's rows. It could mend no other, so no other large one is loaded to be checked
+     */
+    public record AskHeads(
+            @Tag(1) Shard shard,
+            @Tag(2) List<Key> keys,
+            @Tag(3) boolean checksAll,
+            @Tag(64) List<Long> checked) {}
 
     public record Heads(@Tag(1) LogVector vector, @Tag(2) List<RowHead> heads) {}
 

@@ -112,8 +112,7 @@ public final class Transfers implements ShardCopier {
         handlers.on(
                 TransferCalls.HEADS,
                 (site, read) -> bench.read(
-                        Optional.empty(),
-                        snapshot -> new Heads(snapshot.vector(), Pages.heads(snapshot, read.shard(), read.keys()))));
+                        Optional.empty(), snapshot -> new Heads(snapshot.vector(), Pages.heads(snapshot, read))));
         handlers.on(TransferCalls.KEEP, (site, write) -> {
             Workbench.requireFilled(run.shard(write.shard()));
             write.rows().forEach(row -> Pages.requireIntact(write.shard(), row));
