@@ -1,7 +1,7 @@
 // release: 8daf97dd
 // cluster: --sites 2 --nodes 1 --shared-ring --servers 1 --movers 1 --lease 6s --delay 20ms --node-heap 384 --frugal
 // `decant upgrade --retire` gives up a site that is only cut off, and the cut heals while tables are still on the old rings. None of
-// its writes may reach the other site, its backup must have them all, and the upgrade must end without it.
+// its writes may reach the other site, its servers must stop, its backup must have them all, and the upgrade must end without it.
 // Before that, an old server deletes a table and makes it anew. No new server may go on serving the deleted one.
 'use strict';
 const {fs, dir, east, west, decant, command, sleep, must, promise, probe, call, until, create, write} = require('./lib');
@@ -9,9 +9,10 @@ const {copyOf, upgrade, same, answer, contents, keys} = require('./lib-upgrade')
 
 probe('upgrade-retires-a-site-in-a-cut', async () => {
   const [table, emptied] = await Promise.all([create('table'), create('emptied')]), old = await copyOf(east, 'holder', 8081), last = keys(20);
+  const oldInWest = await copyOf(west, 'straggler', 8081);
   for (const path of [table, emptied]) await write(path, 'put', ['before'], key => ({key}));
   const first = upgrade('--dir', dir);
-  await first.says(/Still old: holder$/);
+  await first.says(/Still old: holder, straggler$/);
   await first.kill();
   decant('cluster', 'cut', west.site);
   await sleep(2);
@@ -31,6 +32,8 @@ probe('upgrade-retires-a-site-in-a-cut', async () => {
   // Cassandra hands its hints over every ten seconds, once it has seen the peer again.
   await sleep(30);
   same(Object.keys(await contents(east, table)).sort(), ['after', 'before'], 'the keys of the site that remains');
+  for (const server of [west, oldInWest]) same((await call(server, 'PUT', `${table}/docs/late`, {})).status, 503, `a write in the retired site, through ${server.url}`);
+  oldInWest.signal('SIGTERM');
 
   const folder = `${dir}/last-writes`, backup = await command(['backup', folder, '--url', west.url]);
   promise(backup.exit === 0, `the retired site's backup ended with ${backup.exit}: ${backup.said}`);

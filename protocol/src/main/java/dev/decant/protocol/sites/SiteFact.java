@@ -38,7 +38,7 @@ public record SiteFact(String site, Stage stage, List<String> leaving) {
         }
     }
 
-    MetadataRow toRow() {
+    public MetadataRow toRow() {
         return new MetadataRow(
                 site + " " + stage.code() + " " + String.join(" ", leaving),
                 Fact.STAMP,

@@ -3,6 +3,7 @@ package dev.decant.protocol.sites;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.lease.LeaseStart;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -15,7 +16,6 @@ import dev.decant.protocol.support.SharedRounds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 public final class SiteRegistry {
     static final MetadataPartition FACTS = MetadataPartition.everywhere("sites");
     /** Empty, until another site writes there that this one is retired. */
-    static final MetadataPartition NOTICE = MetadataPartition.ofSite("retired");
+    public static final MetadataPartition NOTICE = MetadataPartition.ofSite("retired");
 
     private static final int PAGE_LINES = 1000;
 
@@ -37,8 +37,7 @@ public final class SiteRegistry {
     private final CompletableFuture<Void> active = new CompletableFuture<>();
     private final SharedRounds<String, String, Void> renewals =
             new SharedRounds<>(Integer.MAX_VALUE, (one, all) -> renew());
-    private OptionalLong renewedNanos = OptionalLong.empty();
-    private long renewedMicros;
+    private Optional<LeaseStart> renewed = Optional.empty();
     private SiteFacts known;
     private List<String> remaining;
     private boolean loaded;
@@ -108,19 +107,15 @@ public final class SiteRegistry {
 
     /** Afterwards the list has every site that this one's catalog had counted a lease before this call. */
     public CompletableFuture<Void> ensureWithin(Duration lease) {
-        boolean holds = renewedNanos.isPresent()
-                && ports.loop().nanos() - renewedNanos.getAsLong() < lease.toNanos()
-                && ports.loop().wallMicros() - renewedMicros < lease.toNanos() / 1000;
+        boolean holds = renewed.filter(it -> it.isWithin(lease)).isPresent();
         return holds || !Safeguard.SITES_UNDER_LEASE.holds() ? Async.done() : renewals.join("", "");
     }
 
     private CompletableFuture<Void> renew() {
-        long nanos = ports.loop().nanos();
-        long micros = ports.loop().wallMicros();
+        LeaseStart asked = new LeaseStart(ports.loop(), ports.metadata());
         return MetadataReads.all(ports, FACTS, limits.partitionPageLines()).thenAccept(rows -> {
             learn(rows);
-            renewedNanos = OptionalLong.of(nanos);
-            renewedMicros = micros;
+            renewed = Optional.of(asked);
         });
     }
 

@@ -114,9 +114,17 @@ public final class OldCatalog implements AutoCloseable {
         }
 
         public void write(String partition, MetadataRow row) {
-            ring.run(atEveryReplica(
+            ring.run(update(partition, row));
+        }
+
+        public void writeAtQuorum(String partition, MetadataRow row) {
+            ring.run(update(partition, row).setConsistencyLevel(ConsistencyLevel.QUORUM));
+        }
+
+        private SimpleStatement update(String partition, MetadataRow row) {
+            return atEveryReplica(
                     "UPDATE %s.lines USING TIMESTAMP ? SET value = ? WHERE shelf = ? AND sheet = ? AND key = ?",
-                    row.stamp(), ByteBuffer.wrap(row.value()), partition, partition, row.key()));
+                    row.stamp(), ByteBuffer.wrap(row.value()), partition, partition, row.key());
         }
 
         public void erase(String partition, MetadataRow row) {

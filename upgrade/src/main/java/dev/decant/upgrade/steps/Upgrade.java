@@ -50,6 +50,7 @@ public final class Upgrade implements AutoCloseable {
     private final Duration silence;
     private final NewCluster fresh;
     private final RingFence oldFence;
+    private final RetirementNotices notices;
     private @Nullable OldCluster old;
     private final Set<String> said = new HashSet<>();
     private int step = 1;
@@ -65,6 +66,7 @@ public final class Upgrade implements AutoCloseable {
         this.silence = Collections.max(List.of(config.lease(), LEAST_SILENCE));
         this.fresh = new NewCluster(config, silence);
         this.oldFence = new RingFence(rings);
+        this.notices = new RetirementNotices(config.site(), fresh, rings);
     }
 
     /** Gives what is left for the operator to do, or nothing if it was still waiting when the time had passed. */
@@ -272,6 +274,7 @@ public final class Upgrade implements AutoCloseable {
         List<String> retired = retiredMeanwhile(sites);
         hosts.leaveAlone(retired);
         oldFence.require(retired);
+        notices.tell(retired);
         return sites;
     }
 
@@ -321,6 +324,7 @@ public final class Upgrade implements AutoCloseable {
 
     @Override
     public void close() {
+        notices.close();
         fresh.close();
         if (old != null) {
             old.close();
