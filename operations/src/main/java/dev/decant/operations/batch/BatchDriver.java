@@ -41,6 +41,8 @@ import java.util.stream.Stream;
 final class BatchDriver {
     private static final int WATCHED_CLOSELY = 32;
     private static final int LEAST_QUEUE = 64;
+    /** A small move that has been queued for this long may be waiting for a slow node, which the next ones need not. */
+    private static final Duration QUEUED_FOR_LONG = Duration.ofSeconds(45);
 
     /** A promoted item, and when to see whether it has been purged. */
     private record Retained(BatchItem item, long dueNanos) {}
@@ -204,7 +206,6 @@ final class BatchDriver {
                 .collect(Collectors.toSet());
     }
 
-    /** A small move that has been queued for long may be waiting for a slow node, which the next ones need not. */
     private boolean isQueued(BatchItem item) {
         MoveStatus seen = lastSeen.get(item.table());
         long now = ports.loop().nanos();
@@ -212,7 +213,7 @@ final class BatchDriver {
                 || (seen.step() == Step.QUEUED
                         && (isLarge(item)
                                 || now - queuedSince.computeIfAbsent(item.table(), first -> now)
-                                        < BatchWindow.PASSED_OVER_AFTER.toNanos()));
+                                        < QUEUED_FOR_LONG.toNanos()));
     }
 
     /** Those that are passed over take turns, a window's worth in each round, unless all have to hear a wish. */

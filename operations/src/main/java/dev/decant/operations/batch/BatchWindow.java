@@ -14,7 +14,8 @@ import java.util.Set;
  * holds them up, such as a slow node or an operator, need not hold up the next.
  */
 final class BatchWindow {
-    static final Duration PASSED_OVER_AFTER = Duration.ofSeconds(45);
+    /** Longer than the waits that end by themselves, as for a lease or a turn. */
+    private static final Duration PASSED_OVER_AFTER = Duration.ofMinutes(2);
 
     private record Reached(Step step, long bytes) {}
 

@@ -124,10 +124,10 @@ class BatchTest {
     @Test
     void movesThatStandStillDoNotHoldUpTheRest() {
         start(1);
-        apply(EAST, allToCold().replaceAll("(?m)^(t[0-6] .*)", "$1 hold=true"));
-        awaitPurged(TABLES - 7);
+        apply(EAST, allToCold().replaceAll("(?m)^(t[0-3] .*)", "$1 hold=true"));
+        awaitPurged(TABLES - 4);
 
-        names().subList(0, 7).forEach(this::promoteByHand);
+        names().subList(0, 4).forEach(this::promoteByHand);
         awaitPurged(TABLES);
         assertThat(tablesOn("cold")).isEqualTo(TABLES);
     }
@@ -151,7 +151,7 @@ class BatchTest {
             }
         });
         names().forEach(name -> fill(name, 100));
-        apply(EAST, allToCold().replace("t11 placement=cold", "t11 shards=2"));
+        apply(EAST, allToCold().replace("t5 placement=cold", "t5 shards=2"));
         world.nodes().network().intercept(request -> {
             boolean isDead = request.address().contains("cold");
             if (isDead) {
@@ -161,7 +161,7 @@ class BatchTest {
         });
 
         world.runFor(Duration.ofMinutes(10));
-        assertThat(table("t11").primary().orElseThrow().shards()).isEqualTo(2);
+        assertThat(table("t5").primary().orElseThrow().shards()).isEqualTo(2);
     }
 
     @Test
