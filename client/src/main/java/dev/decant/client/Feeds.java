@@ -111,7 +111,9 @@ public final class Feeds {
                             .filter(it -> it.name().equals(name))
                             .findFirst()
                             .orElse(new Named(name, "none"));
-                    return transport.call(Request.delete("feeds", name).query("id", found.id()));
+                    Request deletion = Request.delete("feeds", name);
+                    return EarlierServers.orElse(
+                            transport.call(deletion.query("id", found.id())), transport.call(deletion));
                 })
                 .map(done -> {
                     pages.forget(name);

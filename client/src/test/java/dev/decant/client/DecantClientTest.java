@@ -58,6 +58,19 @@ class DecantClientTest {
     }
 
     @Test
+    void aServerThatKnowsNoIdsStillDeletesAFeed() {
+        server.answers(200, "{\"feeds\": [{\"name\": \"f\", \"id\": \"7\"}]}")
+                .answers(400, problem("invalid-query"))
+                .answers(200, "{}");
+
+        to(server.url()).build().feeds().delete("f").execute();
+
+        assertThat(server.heard)
+                .extracting(it -> it.line())
+                .containsExactly("GET /v1/feeds", "DELETE /v1/feeds/f?id=7", "DELETE /v1/feeds/f");
+    }
+
+    @Test
     void aMissingDocumentIsEmptyButAMissingTableIsRefused() {
         server.answers(404, problem("document-not-found")).answers(404, problem("table-not-found"));
 
