@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -62,6 +63,7 @@ public final class Documents {
     private final Catalog catalog;
     private final SiteRegistry sites;
     private final LeaseGuard guard;
+    private final BiFunction<TableRef, Row, CompletableFuture<?>> byRound;
     private final LossWatch losses;
     private final WaitingRows waiting = new WaitingRows();
 
@@ -72,7 +74,9 @@ public final class Documents {
             ServerLease lease,
             ViewCache cache,
             SiteRegistry sites,
-            RequestListener listener) {
+            RequestListener listener,
+            BiFunction<TableRef, Row, CompletableFuture<?>> byRound) {
+        this.byRound = byRound;
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
@@ -422,7 +426,8 @@ public final class Documents {
                                         failure == null || !(Async.cause(failure) instanceof RequestRefused));
                     }
                     sent[0] = true;
-                    return live.write(row).thenApply(written -> row.version());
+                    return byRound.apply(TableRef.of(table.name(), view.incarnation()), row)
+                            .thenApply(written -> row.version());
                 })
                 .exceptionallyCompose(failure -> {
                     // Once the row may have been stored, this is no refusal.
