@@ -28,7 +28,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -63,7 +62,6 @@ public final class Documents {
     private final Catalog catalog;
     private final SiteRegistry sites;
     private final LeaseGuard guard;
-    private final BiFunction<TableRef, Row, CompletableFuture<?>> byRound;
     private final LossWatch losses;
     private final WaitingRows waiting = new WaitingRows();
 
@@ -74,9 +72,7 @@ public final class Documents {
             ServerLease lease,
             ViewCache cache,
             SiteRegistry sites,
-            RequestListener listener,
-            BiFunction<TableRef, Row, CompletableFuture<?>> byRound) {
-        this.byRound = byRound;
+            RequestListener listener) {
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
@@ -426,8 +422,7 @@ public final class Documents {
                                         failure == null || !(Async.cause(failure) instanceof RequestRefused));
                     }
                     sent[0] = true;
-                    return byRound.apply(TableRef.of(table.name(), view.incarnation()), row)
-                            .thenApply(written -> row.version());
+                    return live.write(row).thenApply(written -> row.version());
                 })
                 .exceptionallyCompose(failure -> {
                     // Once the row may have been stored, this is no refusal.

@@ -9,8 +9,6 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.PatchedFields;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,9 +34,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         PUT,
         DELETE,
         PATCH,
-        EXPIRY,
-        /** Merges a plain write's row. */
-        PLAIN
+        EXPIRY
     }
 
     /**
@@ -59,17 +55,6 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         return new Change(Kind.EXPIRY, Condition.PRESENT, new byte[0], passed);
     }
 
-    static Change plain(Row row) {
-        ByteBuffer text = ByteBuffer.allocate(Long.BYTES + row.cell().length);
-        text.putLong(row.micros()).put(row.cell());
-        return new Change(Kind.PLAIN, Condition.ALWAYS, text.array(), Deadline.NONE);
-    }
-
-    private Effect merge(Key key, Optional<Row> row) {
-        Row plain = new Row(key, ByteBuffer.wrap(text).getLong(), Arrays.copyOfRange(text, Long.BYTES, text.length));
-        return applied(row.map(it -> it.merge(plain)).orElse(plain));
-    }
-
     Effect applyTo(Key key, Optional<Row> row, Moment now) {
         Optional<Row> document = row.filter(it -> !it.isDeletion());
         if (!condition.holdsFor(document)) {
@@ -78,7 +63,6 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         return switch (kind) {
             case PUT, DELETE -> replace(key, row, now);
             case PATCH -> document.map(it -> patched(it, now)).orElseGet(() -> new Effect(Ruling.Kind.NOT_FOUND, row));
-            case PLAIN -> merge(key, row);
             case EXPIRY -> expire(document.orElseThrow(), now);
         };
     }

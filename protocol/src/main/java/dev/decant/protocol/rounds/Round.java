@@ -234,7 +234,7 @@ final class Round {
 
     private CompletableFuture<Void> judge(Petition petition, Change.Moment now) {
         Change change = petition.change;
-        if (change.kind() == Change.Kind.EXPIRY || change.kind() == Change.Kind.PLAIN) {
+        if (change.kind() == Change.Kind.EXPIRY) {
             answers.add(() -> petition.answer.complete(Optional.empty()));
             row = change.applyTo(subject.key(), row, now).row();
             return Async.done();

@@ -87,11 +87,6 @@ public final class Rounds {
                 }));
     }
 
-    /** A plain write, whose row leaves only once every later round will find it. */
-    public CompletableFuture<?> store(TableRef table, Row row) {
-        return petition(table, row.key(), Change.plain(row), Optional.empty(), () -> true);
-    }
-
     /** Deletes the document if its deadline is of that site, and no later. */
     public CompletableFuture<?> expire(TableRef table, Key key, Amendments.Deadline passed) {
         return unlessGone(petition(table, key, Change.expiry(passed), Optional.empty(), () -> true));
