@@ -90,7 +90,15 @@ public final class ServerRole {
         catalogAccess.catalog().onUnreadable(cache::markStale);
         usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
         lease = new ServerLease(ports, settings, run, cache);
-        documents = new Documents(ports, limits, catalogAccess.catalog(), lease, cache, sites, usage::count);
+        documents = new Documents(
+                ports,
+                limits,
+                catalogAccess.catalog(),
+                lease,
+                cache,
+                sites,
+                it -> settings.sitesOf(it).contains(settings.site()),
+                usage::count);
         LogEnds logEnds = new LogEnds(ports.metadata(), client, settings.placements());
         feeds = new Feeds(ports, limits, client, catalogAccess.catalog(), documents, logEnds);
         counts = new SiteCounts(ports, limits, client.ballots());

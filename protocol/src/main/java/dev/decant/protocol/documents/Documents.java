@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What clients do with a table. A {@link RequestRefused} changed nothing; after any other failure a write may yet land. */
@@ -61,6 +62,7 @@ public final class Documents {
     private final ProtocolLimits limits;
     private final Catalog catalog;
     private final SiteRegistry sites;
+    private final Predicate<Storage> isStoredHere;
     private final LeaseGuard guard;
     private final LossWatch losses;
     private final WaitingRows waiting = new WaitingRows();
@@ -72,7 +74,9 @@ public final class Documents {
             ServerLease lease,
             ViewCache cache,
             SiteRegistry sites,
+            Predicate<Storage> isStoredHere,
             RequestListener listener) {
+        this.isStoredHere = isStoredHere;
         this.ports = ports;
         this.limits = limits;
         this.catalog = catalog;
@@ -264,7 +268,7 @@ public final class Documents {
     public CompletableFuture<Scanned> scan(TableRef table, KeySpan span, int limit) {
         return guard.run(table, view -> scan(table.name(), view, span, limit))
                 .exceptionallyCompose(failure -> sites.isRetiredHere()
-                        ? scanWithoutLease(this::unready, table, span, limit)
+                        ? scanWithoutLease(this::afterRetirement, table, span, limit)
                                 .exceptionallyCompose(alsoFailed -> CompletableFuture.failedFuture(failure))
                         : CompletableFuture.failedFuture(failure));
     }
@@ -274,6 +278,14 @@ public final class Documents {
      * it does without a mirror that does not answer, if that loses nothing.
      */
     public CompletableFuture<Scanned> scanDeleted(TableRef table, KeySpan span, int limit) {
+        return scanRetained(table, span, limit)
+                .exceptionallyCompose(failure -> sites.isRetiredHere() && Async.cause(failure) instanceof Unavailable
+                        ? scanWithoutLease(
+                                which -> asItLastWas(which).thenApply(this::withoutFarMirrors), table, span, limit)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Scanned> scanRetained(TableRef table, KeySpan span, int limit) {
         return asItLastWas(table).thenCompose(last -> {
             TableRef found = TableRef.of(table.name(), last.number());
             List<Storage> mirrors =
@@ -454,13 +466,23 @@ public final class Documents {
     }
 
     /** A retired site may have served a table and lost the record that it is ready, which nothing there writes again. */
-    private CompletableFuture<TableView> unready(TableRef table) {
+    private CompletableFuture<TableView> afterRetirement(TableRef table) {
         return catalog.load(table.name())
                 .thenApply(facts -> table.in(facts)
-                        .filter(it -> it.primary().isEmpty())
-                        .map(it -> new TableView(it.number(), it.everLive(sites.remaining()), it.versionFloor()))
+                        .map(it -> it.primary().isEmpty()
+                                ? new TableView(it.number(), it.everLive(sites.remaining()), it.versionFloor())
+                                : withoutFarMirrors(it))
                         .filter(view -> !view.live().isEmpty())
                         .orElseThrow(table::notFound));
+    }
+
+    /** A retired site never reaches those again. All that it acknowledged is in the storage to which it last switched. */
+    private TableView withoutFarMirrors(TableIncarnation table) {
+        String site = sites.facts().site();
+        List<Storage> near = table.viewIn(site).live().stream()
+                .filter(it -> isStoredHere.test(it) || table.lastSwitchIn(site).equals(Optional.of(it)))
+                .toList();
+        return new TableView(table.number(), table.orMaybeServed(near), table.versionFloor());
     }
 
     private CompletableFuture<TableView> retained(TableRef table) {
