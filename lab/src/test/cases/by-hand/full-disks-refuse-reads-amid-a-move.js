@@ -5,7 +5,6 @@
 // too (LiveSet.java:179-186), which is full. The way round a failed write-back covers only the replicas of one storage (QuorumRows.java:246).
 // CONTROL=1 orders no move.
 // needs: mount
-// expected to fail
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --node-heap 256 --frugal
 'use strict';
 const {fs, execFileSync, of, east, sleep, must, range, dead, say, call, until, table, write, kill, start, promise, probe} = require('../lib');

@@ -6,7 +6,6 @@
 // all three replicas (315) and writes it back to all three (334), and nothing bounds how many do so at once. The second read after a failed write-back
 // (239, 253) has no bound on a row's size either, so overload brings up to two more reads of each.
 // CONTROL=1 kills and starts the node after the import, so that it misses nothing.
-// expected to fail
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 1024 --frugal
 'use strict';
 const {fs, dir, of, east, sleep, must, range, dead, say, call, table, write, kill, start, promise, probe} = require('../lib');

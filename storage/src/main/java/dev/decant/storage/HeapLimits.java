@@ -13,7 +13,7 @@ record HeapLimits(long heapBytes) implements StoreLimits {
 
     @Override
     public long waitingPieceBytes() {
-        return Math.max(STANDARD.waitingPieceBytes(), heapBytes / 16);
+        return Math.max(STANDARD.waitingPieceBytes(), heapBytes / 8);
     }
 
     @Override

@@ -92,7 +92,12 @@ public final class Documents {
 
     /** The same, with a deletion's marker. */
     public CompletableFuture<Optional<Row>> row(TableRef table, Key key) {
-        return guard.run(table, view -> serving(view).read(view.key(key)));
+        return guard.run(table, view -> read(table, view, key));
+    }
+
+    private CompletableFuture<Optional<Row>> read(TableRef table, TableView view, Key key) {
+        sites.requireNotRetired();
+        return forReads(table.name(), view).read(view.key(key));
     }
 
     private static Optional<Row> withoutMarker(Optional<Row> found) {
@@ -112,8 +117,7 @@ public final class Documents {
                         ports.loop(),
                         () -> guard.run(
                                 table,
-                                view -> serving(view)
-                                        .read(view.key(key))
+                                view -> read(table, view, key)
                                         .thenCompose(found ->
                                                 found.filter(Row::isWritten).isPresent()
                                                         ? CompletableFuture.completedFuture(found)
@@ -338,7 +342,7 @@ public final class Documents {
     }
 
     private CompletableFuture<Scanned> scan(String table, TableView view, KeySpan span, int limit) {
-        return new PageFiller(live(view), limits, span, limit)
+        return new PageFiller(forReads(table, view), limits, span, limit)
                 .fill(ports.events())
                 .thenApply(page -> new Scanned(TableRef.of(table, view.incarnation()), span, page));
     }
@@ -508,10 +512,20 @@ public final class Documents {
     /** A retired site answers only scans, by which it is exported. */
     private LiveSet serving(TableView view) {
         sites.requireNotRetired();
-        return live(view);
+        return new LiveSet(ports, view, waiting);
     }
 
-    private LiveSet live(TableView view) {
-        return new LiveSet(ports, sites.isRetiredHere() ? view.owingNothing() : view, waiting);
+    /** A switch waits for no lease, so only the catalog can tell that there has been none. It goes by the promotion, which no site forgets. */
+    private LiveSet forReads(String table, TableView view) {
+        return new LiveSet(
+                ports,
+                sites.isRetiredHere() ? view.owingNothing() : view,
+                waiting,
+                storage -> catalog.load(table)
+                        .thenApply(facts -> facts.current()
+                                .filter(it ->
+                                        it.stillLiveIn(sites.facts().site()).isEmpty())
+                                .flatMap(TableIncarnation::primary)
+                                .equals(Optional.of(storage))));
     }
 }

@@ -6,6 +6,7 @@ import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.RowStore;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeyPage;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Several storages that act as one. Any of them may be the only one that another server of the site uses. */
@@ -32,27 +34,29 @@ public final class LiveSet {
     private final List<Storage> storages;
     private final long collected;
     private final WaitingRows waiting;
+    private final Function<Storage, CompletableFuture<Boolean>> isUsedByAll;
 
     public LiveSet(Ports ports, TableView view, WaitingRows waiting) {
-        this(
-                ports,
-                view.owed().map(ports.rows()::owing).orElse(ports.rows()),
-                view.live(),
-                view.markers().collected(),
-                waiting);
+        this(ports, view, waiting, storage -> CompletableFuture.completedFuture(false));
+    }
+
+    /** @param isUsedByAll whether every server of the site still has that storage, by a reading that begins with the call */
+    LiveSet(
+            Ports ports,
+            TableView view,
+            WaitingRows waiting,
+            Function<Storage, CompletableFuture<Boolean>> isUsedByAll) {
+        this.ports = ports;
+        this.store = view.owed().map(ports.rows()::owing).orElse(ports.rows());
+        this.storages = view.live();
+        this.collected = view.markers().collected();
+        this.waiting = waiting;
+        this.isUsedByAll = isUsedByAll;
     }
 
     /** Of a table that has never collected its markers. */
     public LiveSet(Ports ports, List<Storage> storages) {
-        this(ports, ports.rows(), storages, 0, new WaitingRows());
-    }
-
-    private LiveSet(Ports ports, RowStore store, List<Storage> storages, long collected, WaitingRows waiting) {
-        this.store = store;
-        this.waiting = waiting;
-        this.ports = ports;
-        this.storages = storages;
-        this.collected = collected;
+        this(ports, new TableView(0, storages, 0), new WaitingRows());
     }
 
     /** For a write to go above. The clocks are the primary's. */
@@ -181,15 +185,39 @@ public final class LiveSet {
             }
         }
         List<Row> rows = List.copyOf(newest.values());
-        List<CompletableFuture<Void>> repairs = new ArrayList<>();
+        CompletableFuture<List<Row>> answer = CompletableFuture.completedFuture(rows);
+        List<CompletableFuture<?>> repairs = new ArrayList<>();
         for (int i = 0; i < found.size() && found.size() > 1 && Safeguard.READ_REPAIR.holds(); i++) {
             List<Row> lacking = withoutCollected(Row.lackingIn(found.get(i), rows), found.get(i));
             if (!lacking.isEmpty()) {
                 ports.events().record(Event.READ_REPAIRED, "", lacking.size() + " rows into " + storages.get(i));
-                repairs.add(store.write(storages.get(i), lacking));
+                CompletableFuture<Void> repair = store.write(storages.get(i), lacking);
+                if (i == 0) {
+                    answer = repair.thenApply(repaired -> rows)
+                            .exceptionallyCompose(failure -> primaryAlone(found.get(0), failure));
+                } else {
+                    repairs.add(repair);
+                }
             }
         }
-        return Async.map(repairs, repair -> repair).thenApply(repaired -> rows);
+        return answer.thenCombine(
+                CompletableFuture.allOf(repairs.toArray(CompletableFuture[]::new)), (all, repaired) -> all);
+    }
+
+    /**
+     * While the primary is full, every write fails, and lands on the mirror alone. Until the site switches, all that it acknowledges or
+     * reads is on the primary. So those writes need not have taken effect yet.
+     */
+    private CompletableFuture<List<Row>> primaryAlone(List<Row> rows, Throwable refusal) {
+        Storage primary = storages.get(0);
+        return (Reason.of(refusal) == Reason.FULL
+                        ? isUsedByAll.apply(primary)
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(isEnough -> isEnough
+                        ? CompletableFuture.completedFuture(rows.stream()
+                                .map(row -> CorruptRow.check(primary, row))
+                                .toList())
+                        : CompletableFuture.failedFuture(refusal));
     }
 
     /** A scan would else bring back every marker that the fill has left out. */

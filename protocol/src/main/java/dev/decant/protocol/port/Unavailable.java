@@ -17,7 +17,9 @@ public sealed class Unavailable extends RuntimeException implements ExpectedFail
         /** It stops a fill, though a quorum has room: nothing else would keep moves from leaving tables on two replicas for good. A node that is quite full has failed, and is passed over like a dead one. */
         NEARLY_FULL(3, "nearly full"),
         /** The other site answers, and its writes are slow to come. */
-        BACKLOG(4, "a backlog of writes");
+        BACKLOG(4, "a backlog of writes"),
+        /** A replica has no room for rows. It still serves those that it has. */
+        FULL(5, "its disk is full");
 
         private final int code;
         private final String words;

@@ -97,6 +97,11 @@ public final class Drive {
         freeBytes = isCrowded ? BYTES / 1000 : BYTES;
     }
 
+    /** Its replicas then refuse rows of tables, and none of their own writes fails. */
+    public void leaveOnlyTheReserve() {
+        freeBytes = 24 << 20;
+    }
+
     private boolean isCrowded() {
         return freeBytes < BYTES / 2;
     }

@@ -116,7 +116,7 @@ public final class Trio {
     /** What the least informed quorum has. If there is none, it is what any disk has, as joins may yet bring that. */
     public Optional<Row> assured(Shard shard, Key key) {
         Optional<Row> least = onAnyDisk(shard, key);
-        for (Pair pair : servingQuorums(shard)) {
+        for (Pair pair : answeringQuorums(shard)) {
             Optional<Row> read = Stream.of(pair.one, pair.other)
                     .flatMap(it -> it.row(shard, key).stream())
                     .reduce(Row::merge);
@@ -199,6 +199,13 @@ public final class Trio {
 
     private List<Pair> servingQuorums(Shard shard) {
         return quorums(it -> it.serves(shard));
+    }
+
+    /** A replica that lacks only the fill may second one that has it. */
+    private List<Pair> answeringQuorums(Shard shard) {
+        return quorums(it -> !it.folder().stateOf(shard).isSealed()).stream()
+                .filter(it -> it.one.serves(shard) || it.other.serves(shard))
+                .toList();
     }
 
     private List<Pair> quorums(Predicate<Member> answers) {

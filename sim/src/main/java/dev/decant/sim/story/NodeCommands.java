@@ -77,6 +77,7 @@ final class NodeCommands {
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);
                 case "crowd" -> node.drive().setCrowded(true);
+                case "fill" -> node.drive().leaveOnlyTheReserve();
                 case "spoil" ->
                     node.drive().folders().forEach(it -> it.spoil(words.word(3).getBytes(UTF_8)));
                 case "resume" -> {

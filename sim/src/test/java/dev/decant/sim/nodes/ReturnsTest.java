@@ -3,7 +3,6 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Step;
@@ -48,14 +47,15 @@ class ReturnsTest {
     }
 
     @Test
-    void itServesItsOtherShardsAndNotThatOneAlsoAfterAKill() {
+    void itServesItsOtherShardsAndSecondsForThatOneAlsoAfterAKill() {
         assertThat(returned.node().report().replicas()).isNotEmpty().allMatch(NodeCalls.ReplicaReport::votes);
         assertThat(returned.node().report().waitingFor()).contains("copying the shards that it missed");
         assertThat(shardsOn(returned)).isEqualTo(shardsOn(neighbour));
         neighbour.kill();
         for (int kills = 0; kills < 2; kills++) {
             assertThat(store.get("east", "old", "k")).contains("1");
-            assertThatThrownBy(() -> store.get("east", "moved", "k")).hasStackTraceContaining("not here");
+            assertThat(store.get("east", "moved", "k")).contains("2");
+            assertThat(returned.node().report().isReady()).isFalse();
             returned.kill();
             returned.restart();
             world.runFor(ofSeconds(3));

@@ -3,8 +3,6 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.nodes.LateReports;
@@ -125,12 +123,19 @@ class SlowNodesTest {
             return isSlow;
         });
         store.await(store.move("t", "hot", 1), Step.PURGED);
+        store.put("east", "t", "early", "2");
         store.node("east-hot2").kill();
 
-        Throwable refusal = catchThrowable(() -> store.get("east", "t", "k"));
-        if (refusal != null) {
-            assertThat(refusal).hasStackTraceContaining("not here");
-            abort("expected to fail: a move goes on once two replicas have its fill");
-        }
+        assertThat(store.get("east", "t", "k")).contains("1");
+        assertThat(store.get("east", "t", "early")).contains("2");
+        store.put("east", "t", "late", "3");
+
+        // The slow node then has that write's last copy.
+        store.node("east-hot3").empty();
+        store.node("east-hot2").restart();
+        world.runFor(ofSeconds(1));
+        assertThat(store.get("east", "t", "late")).contains("3");
+        world.nodes().network().intercept(call -> false);
+        store.end();
     }
 }

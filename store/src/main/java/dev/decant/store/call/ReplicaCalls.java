@@ -15,7 +15,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** What a coordinator asks of a replica. The first three are refused, as "not here", unless the shard is filled. */
+/**
+ * What a coordinator asks of a replica. The first three are refused, as "not here", unless the shard is filled. With {@code evenIfUnfilled}
+ * a replica that lacks only the fill does them with the rows that it has. Its answer then counts only beside that of a filled one.
+ */
 public final class ReplicaCalls {
     public static final Call<Read, Found> READ =
             new Call<>(1, "read", Callee.VOTER, Lane.CLIENT, Read.class, Found.class);
@@ -36,6 +39,11 @@ public final class ReplicaCalls {
 
     private ReplicaCalls() {}
 
+    /** The request of one of the first three calls. */
+    public interface OfRows<Q> {
+        Q forUnfilled();
+    }
+
     /**
      * @param keys in order. A page's worth of bytes is answered
      * @param mostRowBytes if it is not 0, the answer ends before a larger row, and gives only that row's size
@@ -44,9 +52,20 @@ public final class ReplicaCalls {
             @Tag(1) Shard shard,
             @Tag(2) List<Key> keys,
             @Tag(3) boolean headsOnly,
-            @Tag(4) int mostRowBytes) {
+            @Tag(4) int mostRowBytes,
+            @Tag(64) boolean evenIfUnfilled)
+            implements OfRows<Read> {
+        public Read(Shard shard, List<Key> keys, boolean headsOnly, int mostRowBytes) {
+            this(shard, keys, headsOnly, mostRowBytes, false);
+        }
+
         public Read(Shard shard, List<Key> keys, boolean headsOnly) {
             this(shard, keys, headsOnly, 0);
+        }
+
+        @Override
+        public Read forUnfilled() {
+            return new Read(shard, keys, headsOnly, mostRowBytes, true);
         }
     }
 
@@ -63,9 +82,11 @@ public final class ReplicaCalls {
             @Tag(4) int limit,
             @Tag(5) boolean headsOnly,
             @Tag(6) String toText,
-            @Tag(7) boolean descending) {
+            @Tag(7) boolean descending,
+            @Tag(64) boolean evenIfUnfilled)
+            implements OfRows<Scan> {
         public Scan(Shard shard, Key from, long to, int limit, boolean headsOnly) {
-            this(shard, from, to, limit, headsOnly, "", false);
+            this(shard, from, to, limit, headsOnly, "", false, false);
         }
 
         public Scan(Shard shard, KeySpan span, int limit, boolean headsOnly) {
@@ -76,7 +97,13 @@ public final class ReplicaCalls {
                     limit,
                     headsOnly,
                     span.to().text(),
-                    span.descending());
+                    span.descending(),
+                    false);
+        }
+
+        @Override
+        public Scan forUnfilled() {
+            return new Scan(shard, from, to, limit, headsOnly, toText, descending, true);
         }
 
         public KeySpan span() {
@@ -105,7 +132,17 @@ public final class ReplicaCalls {
     public record Write(
             @Tag(1) Shard shard,
             @Tag(2) List<Row> rows,
-            @Tag(3) boolean original) {}
+            @Tag(3) boolean original,
+            @Tag(64) boolean evenIfUnfilled) implements OfRows<Write> {
+        public Write(Shard shard, List<Row> rows, boolean original) {
+            this(shard, rows, original, false);
+        }
+
+        @Override
+        public Write forUnfilled() {
+            return new Write(shard, rows, original, true);
+        }
+    }
 
     public record AskMarks(@Tag(1) List<Shard> shards) {}
 

@@ -51,7 +51,7 @@ public interface StoreLimits {
         return 4;
     }
 
-    /** A replica refuses pieces while it has this many bytes of them in memory. */
+    /** A node refuses pieces while this many bytes of them are arriving, or wait for its disk at one pace. */
     default long waitingPieceBytes() {
         return queuedBytes();
     }

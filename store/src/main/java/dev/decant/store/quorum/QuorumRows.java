@@ -93,7 +93,7 @@ public final class QuorumRows {
         return wanted -> byKey.computeIfAbsent(
                 wanted,
                 key -> found.thenCompose(all -> all.reaches(key)
-                        ? reconcile(shard, List.of(key), all.about(key)).thenApply(QuorumRows::onlyRow)
+                        ? whole(shard, key, reconcile(shard, List.of(key), all.about(key), limits.largeRowBytes()))
                         : readAlone(shard, key)));
     }
 
@@ -108,21 +108,25 @@ public final class QuorumRows {
     }
 
     private CompletableFuture<Optional<Row>> readAlone(Shard shard, Key key) {
-        return ask(shard, List.of(key), limits.largeRowBytes())
-                .thenCompose(quorum -> {
-                    int bytes = 0;
-                    for (Answer<Found> answer : quorum) {
-                        bytes = Math.max(bytes, answer.body().tooLargeBytes());
-                    }
-                    return bytes == 0
-                            ? reconcile(shard, List.of(key), quorum)
-                            : largeReads.inTurn(
-                                    shard.storage(),
-                                    bytes,
-                                    () -> ask(shard, List.of(key), 0)
-                                            .thenCompose(whole -> reconcile(shard, List.of(key), whole)));
-                })
-                .thenApply(QuorumRows::onlyRow);
+        return whole(shard, key, readUpTo(shard, key, limits.largeRowBytes()));
+    }
+
+    private CompletableFuture<Found> readUpTo(Shard shard, Key key, int mostRowBytes) {
+        return ask(shard, List.of(key), mostRowBytes)
+                .thenCompose(quorum -> reconcile(shard, List.of(key), quorum, mostRowBytes));
+    }
+
+    /** A row that was too large is read in its turn. The size may have been that of an older row, so that read has a bound too. */
+    private CompletableFuture<Optional<Row>> whole(Shard shard, Key key, CompletableFuture<Found> read) {
+        return read.thenCompose(found -> {
+            int bytes = found.tooLargeBytes();
+            return bytes == 0
+                    ? CompletableFuture.completedFuture(onlyRow(found))
+                    : whole(
+                            shard,
+                            key,
+                            largeReads.inTurn(shard.storage(), bytes, () -> readUpTo(shard, key, 2 * bytes)));
+        });
     }
 
     private CompletableFuture<List<Answer<Found>>> ask(Shard shard, List<Key> keys, int mostRowBytes) {
@@ -220,6 +224,7 @@ public final class QuorumRows {
                         shard,
                         quorum,
                         span.descending(),
+                        0,
                         ReplicaCalls.SCAN,
                         new ReplicaCalls.Scan(shard, own, limit, false)))
                 .thenApply(found -> new KeyPage(found.rows(), found.next().orElse(own.end())));
@@ -241,7 +246,7 @@ public final class QuorumRows {
                                     ReplicaCalls.READ,
                                     new ReplicaCalls.Read(shard, asked, false),
                                     new ReplicaCalls.Read(shard, asked, true))
-                            .thenCompose(quorum -> reconcile(shard, asked, quorum))
+                            .thenCompose(quorum -> reconcile(shard, asked, quorum, 0))
                             .thenAccept(found -> {
                                 rows.addAll(found.rows());
                                 answered[0] += found.next().map(asked::indexOf).orElse(asked.size());
@@ -250,8 +255,15 @@ public final class QuorumRows {
                 .thenApply(read -> answered[0] < keys.size() ? Optional.empty() : Optional.of(rows));
     }
 
-    private CompletableFuture<Found> reconcile(Shard shard, List<Key> keys, List<Answer<Found>> quorum) {
-        return reconcile(shard, quorum, false, ReplicaCalls.READ, new ReplicaCalls.Read(shard, keys, false));
+    private CompletableFuture<Found> reconcile(
+            Shard shard, List<Key> keys, List<Answer<Found>> quorum, int mostRowBytes) {
+        return reconcile(
+                shard,
+                quorum,
+                false,
+                mostRowBytes,
+                ReplicaCalls.READ,
+                new ReplicaCalls.Read(shard, keys, false, mostRowBytes));
     }
 
     /**
@@ -259,14 +271,19 @@ public final class QuorumRows {
      * again without each of its two replicas in turn. A failure that took long was none of that, and is not waited for twice more.
      */
     private <Q extends Record> CompletableFuture<Found> reconcile(
-            Shard shard, List<Answer<Found>> quorum, boolean descending, Call<Q, Found> call, Q request) {
+            Shard shard,
+            List<Answer<Found>> quorum,
+            boolean descending,
+            int mostRowBytes,
+            Call<Q, Found> call,
+            Q request) {
         long began = loop.nanos();
-        CompletableFuture<Found> found = merge(shard, quorum, descending);
+        CompletableFuture<Found> found = merge(shard, quorum, descending, mostRowBytes);
         for (Answer<Found> leftOut : quorum.size() > 1 ? quorum : List.<Answer<Found>>of()) {
             found = found.exceptionallyCompose(failure -> Async.cause(failure) instanceof Unavailable
                             && loop.nanos() - began < limits.probeEvery().toNanos()
                     ? quorums.askAllBut(leftOut.from(), Async.cause(failure), call, request)
-                            .thenCompose(others -> merge(shard, others, descending))
+                            .thenCompose(others -> merge(shard, others, descending, mostRowBytes))
                     : CompletableFuture.failedFuture(failure));
         }
         return found;
@@ -277,8 +294,16 @@ public final class QuorumRows {
         return key -> next.isEmpty() || (key.compareTo(next.get()) < 0) != descending;
     }
 
-    /** Merges the answers up to where the shorter ends, or to where a page of the rows that they showed only heads of does. */
-    private CompletableFuture<Found> merge(Shard shard, List<Answer<Found>> quorum, boolean descending) {
+    /**
+     * Merges the answers up to where the shorter ends, or to where a page of the rows that they showed only heads of does.
+     *
+     * @param mostRowBytes 0, unless the answers are about one key. A larger row of that is not fetched, and only its size is given
+     */
+    private CompletableFuture<Found> merge(
+            Shard shard, List<Answer<Found>> quorum, boolean descending, int mostRowBytes) {
+        if (tooLargeBytes(quorum) > 0) {
+            return onlySize(quorum);
+        }
         Comparator<Key> order = descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
         Optional<Key> next =
                 quorum.stream().flatMap(it -> it.body().next().stream()).min(order);
@@ -312,7 +337,17 @@ public final class QuorumRows {
                 .distinct()
                 .sorted(order)
                 .toList();
-        return fetch(shard, quorum.get(0).from().site(), lacking, merged).thenCompose(count -> {
+        return fetch(shard, quorum.get(0).from().site(), lacking, mostRowBytes).thenCompose(fetched -> {
+            if (tooLargeBytes(fetched) > 0) {
+                return onlySize(fetched);
+            }
+            fetched.forEach(answer -> answer.body().rows().forEach(row -> merged.merge(row.key(), row, Row::merge)));
+            // That was a quorum too. What it has not shown was neither acknowledged nor read.
+            int count = fetched.stream()
+                    .flatMap(it -> it.body().next().stream())
+                    .mapToInt(lacking::indexOf)
+                    .min()
+                    .orElse(lacking.size());
             Optional<Key> end =
                     count == lacking.size() ? next : Optional.of(lacking.get(descending ? count - 1 : count));
             merged.keySet().removeIf(pageUpTo(end, descending).negate());
@@ -321,23 +356,28 @@ public final class QuorumRows {
         });
     }
 
-    /** Gets the rows of the first keys, at least one, and says of how many. */
-    private CompletableFuture<Integer> fetch(Shard shard, String site, List<Key> keys, Map<Key, Row> merged) {
-        if (keys.isEmpty()) {
-            return CompletableFuture.completedFuture(0);
+    private static int tooLargeBytes(List<Answer<Found>> quorum) {
+        int bytes = 0;
+        for (Answer<Found> answer : quorum) {
+            bytes = Math.max(bytes, answer.body().tooLargeBytes());
         }
-        // All are asked, so that the read does not hang on a replica that has just stopped.
-        return quorums.askAll(shard.group(), site, ReplicaCalls.READ, new ReplicaCalls.Read(shard, keys, false))
-                .thenApply(quorum -> {
-                    quorum.forEach(
-                            answer -> answer.body().rows().forEach(row -> merged.merge(row.key(), row, Row::merge)));
-                    // That was a quorum too. What it has not shown was neither acknowledged nor read.
-                    return quorum.stream()
-                            .flatMap(it -> it.body().next().stream())
-                            .mapToInt(keys::indexOf)
-                            .min()
-                            .orElse(keys.size());
-                });
+        return bytes;
+    }
+
+    private static CompletableFuture<Found> onlySize(List<Answer<Found>> quorum) {
+        return CompletableFuture.completedFuture(
+                new Found(List.of(), List.of(), Optional.empty(), tooLargeBytes(quorum)));
+    }
+
+    /** Gets the rows of the first keys, at least one. All are asked, so that the read does not hang on a replica that has just stopped. */
+    private CompletableFuture<List<Answer<Found>>> fetch(Shard shard, String site, List<Key> keys, int mostRowBytes) {
+        return keys.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : quorums.askAll(
+                        shard.group(),
+                        site,
+                        ReplicaCalls.READ,
+                        new ReplicaCalls.Read(shard, keys, false, mostRowBytes));
     }
 
     /** Were a row answered while only one replica has it, a later read at the other two would take it back. */

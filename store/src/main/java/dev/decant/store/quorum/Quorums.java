@@ -29,6 +29,10 @@ public final class Quorums {
     private static final int MOST_POSTPONEMENTS = 10;
     private static final Duration FIRST_REST = Duration.ofMillis(25);
 
+    private interface Asker<A> {
+        CompletableFuture<Answer<A>> ask(Holder holder, int turn, boolean evenIfUnfilled);
+    }
+
     private final ProtocolLoop loop;
     private final Peers peers;
     private final PatientCalls patient;
@@ -85,13 +89,17 @@ public final class Quorums {
     public <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> askAll(
             long group, String site, Call<Q, A> call, Q request) {
         return askAll(
-                group, site, isRepeatable(call), holder -> patient.call(holder, call, request, limits.callTimeout()));
+                group,
+                site,
+                isRepeatable(call),
+                (holder, turn, evenIfUnfilled) ->
+                        patient.call(holder, call, worded(request, evenIfUnfilled), limits.callTimeout()));
     }
 
     /** The same, for a caller that chooses its timeout, or fails the answers that will not do. */
     public <A> CompletableFuture<List<Answer<A>>> askAll(
             long group, String site, Function<Holder, CompletableFuture<Answer<A>>> ask) {
-        return askAll(group, site, false, ask);
+        return askAll(group, site, false, (holder, turn, evenIfUnfilled) -> ask.apply(holder));
     }
 
     /** Asks the others of that one's site. If they make no quorum, the failure also says why it was left out. */
@@ -112,11 +120,18 @@ public final class Quorums {
                 || call.code() == ReplicaCalls.WRITE.code();
     }
 
-    private <A> CompletableFuture<List<Answer<A>>> askAll(
-            long group, String site, boolean isRepeatable, Function<Holder, CompletableFuture<Answer<A>>> ask) {
+    @SuppressWarnings("unchecked") // each such request names its own type
+    private static <Q> Q worded(Q request, boolean evenIfUnfilled) {
+        return evenIfUnfilled ? ((ReplicaCalls.OfRows<Q>) request).forUnfilled() : request;
+    }
+
+    private static boolean isAmong(int seats, Holder holder) {
+        return (seats & (1 << holder.seat())) != 0;
+    }
+
+    private <A> CompletableFuture<List<Answer<A>>> askAll(long group, String site, boolean isRepeatable, Asker<A> ask) {
         return atHost(group, site, (view, host) -> {
-            Poll<A> poll =
-                    new Poll<>(view, host, view.candidatesIn(host), isRepeatable, (holder, turn) -> ask.apply(holder));
+            Poll<A> poll = new Poll<>(view, host, view.candidatesIn(host), isRepeatable, ask);
             poll.askRest();
             return poll.quorum;
         });
@@ -137,7 +152,8 @@ public final class Quorums {
                     host,
                     order,
                     isRepeatable(call),
-                    (holder, turn) -> peers.call(holder, call, turn == 1 ? brief : request, limits.callTimeout()));
+                    (holder, turn, evenIfUnfilled) -> peers.call(
+                            holder, call, worded(turn == 1 ? brief : request, evenIfUnfilled), limits.callTimeout()));
             poll.askUpTo(view.quorum());
             if (order.size() > view.quorum()) {
                 pastOne.countRead();
@@ -190,7 +206,7 @@ public final class Quorums {
         final Group group;
         final String site;
         final List<Holder> holders;
-        final BiFunction<Holder, Integer, CompletableFuture<Answer<A>>> ask;
+        final Asker<A> ask;
         final List<Answer<A>> answers = new ArrayList<>(Group.FULL_SEATS);
         final List<String> reasons = new ArrayList<>();
         final boolean isRepeatable;
@@ -203,16 +219,15 @@ public final class Quorums {
         /** One bit for each seat that has lacked the shard. */
         int unfilledSeats;
 
+        /** Those of them that are asked to answer all the same. No two of these are a quorum. */
+        int secondingSeats;
+
         int resting;
+        boolean hasMetFullDisk;
         boolean hasLookedAgain;
         boolean isLooking;
 
-        Poll(
-                Group group,
-                String site,
-                List<Holder> holders,
-                boolean isRepeatable,
-                BiFunction<Holder, Integer, CompletableFuture<Answer<A>>> ask) {
+        Poll(Group group, String site, List<Holder> holders, boolean isRepeatable, Asker<A> ask) {
             this.repeats = isRepeatable ? 0 : MOST_REPEATS;
             this.isRepeatable = isRepeatable;
             this.group = group;
@@ -227,7 +242,8 @@ public final class Quorums {
             while (asked < Math.min(count, holders.size())) {
                 int turn = asked++;
                 Holder holder = holders.get(turn);
-                ear.listen(holder, Async.call(() -> ask.apply(holder, turn)));
+                boolean evenIfUnfilled = isAmong(secondingSeats, holder);
+                ear.listen(holder, Async.call(() -> ask.ask(holder, turn, evenIfUnfilled)));
             }
             if (!quorum.isDone() && resting == 0 && answers.size() + reasons.size() == holders.size()) {
                 if (!hasLookedAgain) {
@@ -303,7 +319,10 @@ public final class Quorums {
             }
         }
 
-        /** A move goes on once two replicas have a shard. If one of those dies just then, the third needs a moment to copy it. */
+        /**
+         * A move goes on once two replicas have a shard. If one of those dies, the third copies it from the other. It need not have done so
+         * to second that one: it has all that it ever acknowledged, and the copy would only bring what the other's answer has.
+         */
         void awaitFill(Holder holder) {
             firstUnfilledAt = unfilledSeats == 0 ? loop.nanos() : firstUnfilledAt;
             unfilledSeats |= 1 << holder.seat();
@@ -312,6 +331,8 @@ public final class Quorums {
                 resting++;
                 loop.after(FIRST_REST.plus(waited.dividedBy(2)), () -> {
                     resting--;
+                    // Not at the first repeat: a small shard is copied by then, and no row need be written back.
+                    secondingSeats |= waited.isZero() || answers.isEmpty() ? 0 : 1 << holder.seat();
                     if (!quorum.isDone()) {
                         holders.add(holder);
                         askRest();
@@ -333,7 +354,10 @@ public final class Quorums {
                             : String.join("; ", new LinkedHashSet<>(reasons));
             String ring =
                     holders.isEmpty() ? "" : " of ring " + holders.get(0).node().ring();
-            quorum.completeExceptionally(new Unavailable("a quorum" + ring + " in " + site + " (" + why + ")"));
+            quorum.completeExceptionally(new Unavailable(
+                    hasMetFullDisk ? Reason.FULL : Reason.OTHER,
+                    "a quorum" + ring + " in " + site + " (" + why + ")",
+                    null));
         }
 
         void askRest() {
@@ -382,6 +406,7 @@ public final class Quorums {
                         failure == null
                                 ? holder + " does not vote"
                                 : String.valueOf(Async.cause(failure).getMessage()));
+                hasMetFullDisk |= failure != null && Reason.of(failure) == Reason.FULL;
                 if (isRepeatable && !quorum.isDone() && failure != null && Reason.of(failure) == Reason.NOT_FILLED) {
                     awaitFill(holder);
                 }
@@ -409,7 +434,8 @@ public final class Quorums {
                 complete(List.of(answer));
             }
             for (Answer<A> earlier : answers) {
-                if (earlier.voice().agreesWith(answer.voice())) {
+                boolean hasFill = !isAmong(secondingSeats, earlier.from()) || !isAmong(secondingSeats, answer.from());
+                if (hasFill && earlier.voice().agreesWith(answer.voice())) {
                     complete(List.of(earlier, answer));
                     return;
                 }

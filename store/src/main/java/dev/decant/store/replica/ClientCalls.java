@@ -50,11 +50,11 @@ final class ClientCalls {
                 core.state().vector(), shards.stream().map(core.state()::shard).toList());
     }
 
-    private void requireFilled(ShardRecord record) {
+    private void requireHere(ShardRecord record, boolean evenIfUnfilled) {
         if (record.state() == ShardState.UNFILLED) {
             fills.demand(record.shard());
         }
-        if (record.state() != ShardState.FILLED) {
+        if (record.state().isSealed() || (record.state() == ShardState.UNFILLED && !evenIfUnfilled)) {
             String why = "storage " + record.shard().storage() + " is not here: its shard is ";
             throw record.state().isSealed()
                     ? new Unavailable(why + "sealed")
@@ -68,7 +68,7 @@ final class ClientCalls {
         }
         Shard shard = write.shard();
         List<Row> rows = write.rows();
-        requireFilled(core.state().shard(shard));
+        requireHere(core.state().shard(shard), write.evenIfUnfilled());
         Rows.requireWithin(shard, rows);
         for (Row row : rows) {
             if (!row.isIntact()) {
@@ -81,7 +81,7 @@ final class ClientCalls {
         long bytes = onlyConfirms ? 0 : Rows.weight(rows);
         return core.queue()
                 .submitInParts(WriteQueue.Kind.CLIENT, Rows.places(shard, rows), bytes, (commit, from, to) -> {
-                    requireFilled(commit.shard(shard));
+                    requireHere(commit.shard(shard), write.evenIfUnfilled());
                     for (Row row : rows.subList(from, to)) {
                         if (onlyConfirms
                                 && commit.row(new Place(shard, row.key()))
@@ -97,7 +97,7 @@ final class ClientCalls {
 
     private CompletableFuture<Found> read(ReplicaCalls.Read read) {
         core.queue().noteClient(read.keys().size());
-        requireFilled(core.state().shard(read.shard()));
+        requireHere(core.state().shard(read.shard()), read.evenIfUnfilled());
         List<Place> places = new ArrayList<>(read.keys().size());
         for (Key key : read.keys()
                 .subList(0, Math.min(read.keys().size(), core.limits().keysAtOnce()))) {
@@ -111,7 +111,7 @@ final class ClientCalls {
                         () -> reader.visit(WriteQueue.Kind.CLIENT, reader.slice(places, page.count), page::take))
                 .thenCompose(full -> {
                     // A purge may have overtaken the read, which must not then say that there is no such row.
-                    requireFilled(core.state().shard(read.shard()));
+                    requireHere(core.state().shard(read.shard()), read.evenIfUnfilled());
                     return page.answer();
                 });
     }
@@ -168,7 +168,7 @@ final class ClientCalls {
     }
 
     private CompletableFuture<Found> scan(ReplicaCalls.Scan scan) {
-        requireFilled(core.state().shard(scan.shard()));
+        requireHere(core.state().shard(scan.shard()), scan.evenIfUnfilled());
         int pageBytes = core.limits().pageBytes();
         return core.reader().atOneMoment(view -> {
             List<Row> rows = new ArrayList<>();

@@ -20,6 +20,7 @@ record Core(
         ReplicaContext context,
         GuardedDisk disk,
         ReplicaState state,
+        RowRoom.Tenant room,
         RowReader reader,
         PendingRows pending,
         WriteQueue queue,
@@ -27,16 +28,21 @@ record Core(
 
     static Core of(ReplicaContext context, GuardedDisk disk, ReplicaState state) {
         RowRoom.Tenant room = context.room().new Tenant(Group.hasLines(state.group()));
-        disk.onClose(room::leave);
         RowReader reader = new RowReader(disk, context.ports().workers(), room, context.limits());
         PendingRows pending = new PendingRows(reader, context.limits());
+        WriteQueue queue = new WriteQueue(context, disk, state, pending, room);
+        disk.onClose(() -> {
+            room.leave();
+            queue.failChanges();
+        });
         return new Core(
                 context,
                 disk,
                 state,
+                room,
                 reader,
                 pending,
-                new WriteQueue(context, disk, state, pending, room),
+                queue,
                 new Timers(context.ports().loop()));
     }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Takes the rows of fills. Calls that come while a file is being built are gathered, so that small tables share the next. */
 final class Loader {
@@ -25,7 +26,6 @@ final class Loader {
     private static final class Line {
         final Queue<Request> waiting = new ArrayDeque<>();
         long bytes;
-        long parcelBytes;
         int running;
     }
 
@@ -41,33 +41,38 @@ final class Loader {
         this.workers = new LoadPace(core.workers());
     }
 
-    private Line lineWithRoom(Optional<WorkPriority> pace) {
+    /** The rows have their room in the node until the load has ended. */
+    private <T> CompletableFuture<T> withRoom(
+            long bytes, Optional<WorkPriority> pace, Supplier<CompletableFuture<T>> load) {
         core.disk().requireOpen();
         core.queue().requireRoom();
-        Line line = lines.computeIfAbsent(pace, it -> new Line());
-        if (line.bytes + line.parcelBytes > core.limits().waitingPieceBytes()) {
-            throw new Unavailable("too many rows of fills wait for its disk");
+        RowRoom.Share share = core.room().shareForLoads(pace);
+        if (!share.growTo(bytes)) {
+            share.close();
+            throw new Unavailable("too many rows of fills wait for its node's disk");
         }
-        return line;
+        return Async.call(load).whenComplete((loaded, failure) -> share.close());
     }
 
     CompletableFuture<Void> load(Shard shard, Parcel parcel, Optional<WorkPriority> pace) {
-        Line line = lineWithRoom(pace);
-        line.parcelBytes += parcel.bytes();
-        lastLoaded.put(shard, core.nanos());
-        return Async.call(new ParcelLoad(core, workers, watching, shard, parcel, pace)::run)
-                .whenComplete((left, failure) -> line.parcelBytes -= parcel.bytes())
+        return withRoom(parcel.bytes(), pace, () -> {
+                    lastLoaded.put(shard, core.nanos());
+                    return new ParcelLoad(core, workers, watching, shard, parcel, pace).run();
+                })
                 .thenCompose(left -> left.isEmpty() ? Async.done() : load(List.of(new Piece(shard, left)), pace));
     }
 
     CompletableFuture<Void> load(List<Piece> pieces, Optional<WorkPriority> pace) {
-        Line line = lineWithRoom(pace);
-        long bytes = 0;
+        long bytes = pieces.stream().mapToLong(it -> Rows.weight(it.rows())).sum();
+        return withRoom(bytes, pace, () -> enqueue(pieces, bytes, pace));
+    }
+
+    private CompletableFuture<Void> enqueue(List<Piece> pieces, long bytes, Optional<WorkPriority> pace) {
         for (Piece piece : pieces) {
             Rows.requireWithin(piece.shard(), piece.rows());
-            bytes += Rows.weight(piece.rows());
             lastLoaded.put(piece.shard(), core.nanos());
         }
+        Line line = lines.computeIfAbsent(pace, it -> new Line());
         Request request = new Request(pieces, bytes, new CompletableFuture<>());
         line.waiting.add(request);
         line.bytes += bytes;

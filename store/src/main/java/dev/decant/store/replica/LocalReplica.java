@@ -100,6 +100,9 @@ public interface LocalReplica {
     /** Until then, loads wait neither for the budget nor for a hold. */
     void hurryLoadsUntil(CompletableFuture<?> end);
 
+    /** Of the node's room. It is empty at first, and must be closed. */
+    RowRoom.Share shareForCarry(WorkPriority pace, boolean isFar);
+
     FileImages images();
 
     Traces traces();

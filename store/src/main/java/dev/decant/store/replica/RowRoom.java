@@ -1,10 +1,12 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.store.port.StoreLimits;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,11 +21,17 @@ public final class RowRoom {
         /** The old rows of a change, until it is synced. */
         MERGE,
         /** A stream's rows, until they are synced. They come as answers, which no connection refuses. */
-        WAIT
+        WAIT,
+        /** A fill's rows, until they are stored. Their calls have long been answered with a ticket. */
+        LOAD,
+        /** A carry's page of keys and its page of rows, until the keeper has them. */
+        CARRY,
+        /** The same, if a lag between sites may hold them up. */
+        CARRY_FAR
     }
 
-    /** Each has room of its own, so that no client waits behind a stream, no read for a sync, and no lease for a table. */
-    private record Use(WriteQueue.Kind kind, Purpose purpose, boolean isOfCatalog) {}
+    /** Each has room of its own, so that no client waits behind a stream, no read for a sync, no lease for a table, and nothing urgent for a hold. */
+    private record Use(WriteQueue.Kind kind, Purpose purpose, boolean isOfCatalog, Optional<WorkPriority> pace) {}
 
     private final StoreLimits limits;
     private final Map<Use, Line> lines = new HashMap<>();
@@ -44,8 +52,23 @@ public final class RowRoom {
         /** It is empty at first, and must be closed. */
         Share share(WriteQueue.Kind kind, Purpose purpose) {
             long capacity = purpose == Purpose.WAIT ? limits.waitingStreamBytes() : limits.loadedRowBytes();
-            Share share = new Share(
-                    this, lines.computeIfAbsent(new Use(kind, purpose, isOfCatalog), it -> new Line(capacity)));
+            return share(new Use(kind, purpose, isOfCatalog, Optional.empty()), capacity);
+        }
+
+        /** The same, for the rows of fills at that pace. */
+        Share shareForLoads(Optional<WorkPriority> pace) {
+            return share(new Use(WriteQueue.Kind.FILL, Purpose.LOAD, isOfCatalog, pace), limits.waitingPieceBytes());
+        }
+
+        Share shareForCarry(WorkPriority pace, boolean isFar) {
+            Purpose purpose = isFar ? Purpose.CARRY_FAR : Purpose.CARRY;
+            return share(
+                    new Use(WriteQueue.Kind.FILL, purpose, isOfCatalog, Optional.of(pace)),
+                    2 * limits.loadedRowBytes());
+        }
+
+        private Share share(Use use, long capacity) {
+            Share share = new Share(this, lines.computeIfAbsent(use, it -> new Line(capacity)));
             shares.add(share);
             return share;
         }
@@ -58,7 +81,7 @@ public final class RowRoom {
         }
     }
 
-    static final class Share {
+    public static final class Share {
         private final Tenant tenant;
         private final Line line;
         private CompletableFuture<Void> granted = CompletableFuture.completedFuture(null);
@@ -78,13 +101,13 @@ public final class RowRoom {
             return bytes <= held;
         }
 
-        void shrinkTo(long bytes) {
+        public void shrinkTo(long bytes) {
             hold(Math.min(held, bytes));
             line.admit();
         }
 
         /** Gives back all that it has, and waits for its turn. */
-        CompletableFuture<Void> await(long bytes) {
+        public CompletableFuture<Void> await(long bytes) {
             if (!tenant.shares.contains(this)) {
                 return CompletableFuture.failedFuture(GuardedDisk.closed());
             }
@@ -96,7 +119,7 @@ public final class RowRoom {
             return turn;
         }
 
-        void close() {
+        public void close() {
             tenant.shares.remove(this);
             line.waiting.remove(this);
             shrinkTo(0);

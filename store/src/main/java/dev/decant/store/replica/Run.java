@@ -276,6 +276,11 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public RowRoom.Share shareForCarry(WorkPriority pace, boolean isFar) {
+        return core.room().shareForCarry(pace, isFar);
+    }
+
+    @Override
     public Traces traces() {
         return new Traces(core, trimmer);
     }

@@ -23,6 +23,8 @@ import java.util.function.Predicate;
 
 /** A disk's snapshot that was taken between two syncs, with the state as it was then. */
 final class Snapshot implements ReplicaSnapshot, LogView {
+    /** A longer key counts as several, so that a limit on keys bounds their bytes too. */
+    private static final int USUAL_KEY_LENGTH = 128;
 
     private final DiskSnapshot snapshot;
     private final RowView rows;
@@ -148,23 +150,26 @@ final class Snapshot implements ReplicaSnapshot, LogView {
         }
         List<Key> keys = new ArrayList<>();
         LogVector reached = since;
-        int most = Math.max(1, limit);
+        int[] room = {Math.max(1, limit)};
         for (long log : heldLogs) {
-            if (keys.size() < most) {
-                reached = reached.raise(LogVector.of(log, addKeys(shard, log, since.at(log), most, keys)));
+            if (room[0] > 0) {
+                reached = reached.raise(LogVector.of(log, addKeys(shard, log, since.at(log), room, keys)));
             }
         }
         return Optional.of(new LoggedKeys(
-                List.copyOf(new TreeSet<>(keys)), keys.size() < most ? Optional.empty() : Optional.of(reached)));
+                List.copyOf(new TreeSet<>(keys)), room[0] > 0 ? Optional.empty() : Optional.of(reached)));
     }
 
     /** Gives the position that it has reached. */
-    private long addKeys(Shard shard, long log, long beyond, int most, List<Key> keys) {
+    private long addKeys(Shard shard, long log, long beyond, int[] room, List<Key> keys) {
         long[] reached = {beyond};
         chunksOf(shard, log, beyond, (last, chunk) -> {
             reached[0] = last;
-            chunk.beyond(beyond, last).forEach(it -> keys.add(it.key()));
-            return keys.size() < most;
+            for (RowHead head : chunk.beyond(beyond, last)) {
+                keys.add(head.key());
+                room[0] -= 1 + head.key().text().length() / USUAL_KEY_LENGTH;
+            }
+            return room[0] > 0;
         });
         return reached[0];
     }

@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Group;
@@ -83,7 +84,9 @@ final class WriteQueue {
     private final RowRoom.Tenant room;
     private final LogTail tail;
     private final Map<Kind, Lane> lanes = new EnumMap<>(Kind.class);
-    private final Map<Long, CompletableFuture<?>> unfinished = new LinkedHashMap<>();
+    private final Map<Long, CompletableFuture<?>> changes = new LinkedHashMap<>();
+    private final Map<Long, CompletableFuture<?>> turns = new LinkedHashMap<>();
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private final Queue<Supplier<CompletableFuture<?>>> betweenSyncs = new ArrayDeque<>();
     private final List<Consumer<Commit>> listeners = new ArrayList<>();
     private final Map<String, BacklogPace> paces = new LinkedHashMap<>();
@@ -191,7 +194,7 @@ final class WriteQueue {
                 throw new Unavailable("too many rows of streams wait for its node's disk");
             }
             CompletableFuture<Void> done = new CompletableFuture<>();
-            track(done);
+            track(done, changes);
             lane.bytes += bytes;
             Parts parts = new Parts(kind, common, places, bytes, action);
             Futures.relay(
@@ -252,7 +255,7 @@ final class WriteQueue {
         }
     }
 
-    private void track(CompletableFuture<?> done) {
+    private void track(CompletableFuture<?> done, Map<Long, CompletableFuture<?>> unfinished) {
         long number = tracked++;
         unfinished.put(number, done);
         Async.whenEnded(done, (result, failure) -> unfinished.remove(number));
@@ -269,7 +272,7 @@ final class WriteQueue {
     void requireRoom() {
         // A full node that has rebooted serves no read until it has the few rows that it lacks.
         if (!hasRoom(isVoting.getAsBoolean() ? 1 : 2)) {
-            throw new Unavailable("its disk is full");
+            throw new Unavailable(Reason.FULL, Reason.FULL.words(), null);
         }
     }
 
@@ -295,7 +298,7 @@ final class WriteQueue {
             return CompletableFuture.failedFuture(GuardedDisk.closed());
         }
         CompletableFuture<T> done = new CompletableFuture<>();
-        track(done);
+        track(done, turns);
         betweenSyncs.add(() -> {
             Futures.relay(Async.call(work), done);
             return done;
@@ -305,7 +308,8 @@ final class WriteQueue {
     }
 
     CompletableFuture<Void> drain() {
-        return Async.bestEffort(Futures.all(unfinished.values()));
+        return Async.bestEffort(CompletableFuture.allOf(Futures.all(changes.values()), Futures.all(turns.values())))
+                .thenCompose(ended -> disk.isOpen() ? Async.done() : closed);
     }
 
     /** Somebody waits for the passengers after all. */
@@ -316,6 +320,17 @@ final class WriteQueue {
 
     /** Called once the disk has closed, as a write that was under way may land until then. */
     void failAll() {
+        failChanges();
+        fail(turns);
+        closed.complete(null);
+    }
+
+    /** Called as the closing begins. A hung disk may never close, and calls without an answer keep their connection from being read. */
+    void failChanges() {
+        fail(changes);
+    }
+
+    private static void fail(Map<Long, CompletableFuture<?>> unfinished) {
         List.copyOf(unfinished.values()).forEach(it -> it.completeExceptionally(GuardedDisk.closed()));
     }
 

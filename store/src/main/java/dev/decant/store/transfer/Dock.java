@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Keeps the parts of {@linkplain Shipment shipments} for one run of a replica, until their loads come or their senders fall silent. */
+/** Keeps the parts of {@linkplain Shipment shipments} for all replicas of a node, until their loads come or their senders fall silent. */
 final class Dock {
     private final ProtocolLoop loop;
     private final StoreLimits limits;

@@ -14,6 +14,7 @@ import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.ReplicaSnapshot;
+import dev.decant.store.replica.RowRoom;
 import dev.decant.store.transfer.TransferCalls.Carry;
 import dev.decant.store.transfer.TransferCalls.Outcome;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -84,19 +86,34 @@ final class Handover {
     CompletableFuture<Void> loggedBeyond(LogVector since) {
         var walk = new Object() {
             Optional<LogVector> next = Optional.of(since);
+            boolean isTrimmed;
         };
         return Async.repeatWhile(() -> walk.next.isPresent(), () -> {
-            LogVector from = walk.next.orElseThrow();
-            return paced(() -> snapshot.loggedBeyond(
-                            carry.from(), from, bench.limits().carriedKeys()))
-                    .thenCompose(page -> {
-                        walk.next = page.flatMap(ReplicaSnapshot.LoggedKeys::next);
-                        return page.map(it -> writeKeys(it.keys())).orElseGet(this::whatIsLacking);
-                    });
+                    LogVector from = walk.next.orElseThrow();
+                    return withRoom(room -> paced(() -> snapshot.loggedBeyond(
+                                    carry.from(), from, bench.limits().carriedKeys()))
+                            .thenCompose(page -> {
+                                walk.next = page.flatMap(ReplicaSnapshot.LoggedKeys::next);
+                                walk.isTrimmed = page.isEmpty();
+                                return page.map(it -> writeKeys(it.keys(), room))
+                                        .orElseGet(Async::done);
+                            }));
+                })
+                .thenCompose(walked -> walk.isTrimmed ? whatIsLacking() : Async.done());
+    }
+
+    /** Thousands of carries may be ordered at once. Each step takes room for full pages, and gives back what its last does not need. */
+    private CompletableFuture<Void> withRoom(Function<RowRoom.Share, CompletableFuture<Void>> step) {
+        return bench.quorums().groups().group(keeper.group()).thenCompose(group -> {
+            boolean isNear = group.isIn(bench.site()) && bench.siteOf(carry).equals(bench.site());
+            RowRoom.Share room = bench.run().shareForCarry(carry.priority(), !isNear);
+            return room.await(2L * bench.limits().pageBytes())
+                    .thenCompose(granted -> step.apply(room))
+                    .whenComplete((done, failure) -> room.close());
         });
     }
 
-    private CompletableFuture<Void> writeKeys(List<Key> keys) {
+    private CompletableFuture<Void> writeKeys(List<Key> keys, RowRoom.Share room) {
         Iterator<Key> rest =
                 keys.stream().filter(key -> range.contains(key.hash())).toList().iterator();
         return Async.repeatWhile(
@@ -111,7 +128,19 @@ final class Handover {
                             }
                             return rows;
                         })
-                        .thenCompose(this::writeLogged));
+                        .thenCompose(rows -> {
+                            if (!rest.hasNext()) {
+                                room.shrinkTo(weightOf(rows)
+                                        + keys.stream()
+                                                .mapToLong(it -> it.text().length())
+                                                .sum());
+                            }
+                            return writeLogged(rows);
+                        }));
+    }
+
+    private static long weightOf(List<Row> rows) {
+        return rows.stream().mapToLong(Pages::weightOf).sum();
     }
 
     /** A shard that was never filled here, as in a new site, has logged its whole past. Feeds would report all of that again. */
@@ -133,7 +162,8 @@ final class Handover {
         KeySpan[] rest = {start.map(all::beyond).orElse(all)};
         return Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
             KeySpan from = rest[0];
-            return paced(() -> page(from)).thenCompose(page -> {
+            return withRoom(room -> paced(() -> page(from)).thenCompose(page -> {
+                room.shrinkTo(2 * weightOf(page.rows()));
                 if (from.equals(all) && !page.rows().isEmpty()) {
                     bench.ports()
                             .events()
@@ -141,7 +171,7 @@ final class Handover {
                 }
                 rest[0] = all.beyond(page.end());
                 return writeIfLacking(page.rows()).thenRun(() -> onReached.accept(page.end()));
-            });
+            }));
         });
     }
 

@@ -48,10 +48,10 @@ final class PieceReceiver {
     /** For the shards that were never filled, the origins of this run's loads. Empty if an earlier run may have loaded too. */
     private final Map<Shard, Optional<Lineage>> origins = new HashMap<>();
 
-    PieceReceiver(Workbench bench) {
+    PieceReceiver(Workbench bench, Dock dock) {
         this.bench = bench;
         this.run = bench.run();
-        this.dock = new Dock(bench.ports().loop(), bench.limits());
+        this.dock = dock;
         run.shards().stream()
                 .filter(it -> it.table().isEmpty() && it.state() != ShardState.PURGED)
                 .forEach(it -> origins.put(it.shard(), Optional.empty()));

@@ -45,6 +45,7 @@ public final class Transfers implements ShardCopier {
     private final MetadataStore catalog;
     private final MarkReader marks;
     private final Deliveries deliveries;
+    private final Dock dock;
     private final Map<ReplicaId, LocalReplica> runs = new TreeMap<>();
     private final Map<ReplicaId, Leftover> leftovers = new TreeMap<>();
 
@@ -54,6 +55,7 @@ public final class Transfers implements ShardCopier {
         this.limits = limits;
         this.quorums = quorums;
         this.marks = new MarkReader(quorums, limits);
+        this.dock = new Dock(ports.loop(), limits);
         this.deliveries = new Deliveries(ports.loop(), limits);
     }
 
@@ -77,7 +79,7 @@ public final class Transfers implements ShardCopier {
         runs.put(run.self().id(), run);
         Workbench bench = benchOf(run);
         PieceSender sender = new PieceSender(bench, deliveries);
-        PieceReceiver receiver = new PieceReceiver(bench);
+        PieceReceiver receiver = new PieceReceiver(bench, dock);
         Carrier carrier = new Carrier(bench, receiver);
         Salvage salvage = new Salvage(bench);
         leftovers.put(run.self().id(), new Leftover(bench, carrier, salvage));

@@ -52,6 +52,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
     int working;
     int mostWorking;
     ProtocolLoop process;
+    Consumer<DiskFailure> onFailure;
 
     private final TestLoop loop;
     private long rowBytesReadAtLastSync;
@@ -87,6 +88,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
     @Override
     public CompletableFuture<Disk> open(
             long cluster, ReplicaId replica, boolean cold, Consumer<DiskFailure> onFailure) {
+        this.onFailure = onFailure;
         return unlessFaulty(() -> this);
     }
 
@@ -261,7 +263,7 @@ final class MemoryDisk implements Disks, Disk, Workers {
 
     @Override
     public CompletableFuture<Void> close() {
-        return Async.sleep(process, Duration.ofMillis(2));
+        return isStalled ? new CompletableFuture<>() : Async.sleep(process, Duration.ofMillis(2));
     }
 
     @Override

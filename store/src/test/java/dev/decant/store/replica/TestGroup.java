@@ -42,6 +42,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The replicas of one group, without a catalog, servers or movers. The simulator tests them with all of those. */
@@ -119,8 +121,13 @@ final class TestGroup implements GroupViews {
     }
 
     Quorums client(String site) {
+        return client(site, network -> network);
+    }
+
+    Quorums client(String site, UnaryOperator<Network> tap) {
         ProtocolLoop process = loop.of(() -> true);
-        return new Quorums(process, new Peers(network(process, () -> false), site, Optional::empty), this, limits);
+        return new Quorums(
+                process, new Peers(tap.apply(network(process, () -> false)), site, Optional::empty), this, limits);
     }
 
     CompletableFuture<?> write(String site, List<Row> rows) {
@@ -182,9 +189,11 @@ final class TestGroup implements GroupViews {
         final Holder self;
         final MemoryDisk disk = new MemoryDisk(loop);
         Replica replica;
+        Supplier<RowRoom> room = () -> new RowRoom(limits);
         boolean isSilent;
         boolean hearsOthers = true;
         boolean goesOn;
+        boolean mayCopy = true;
         Duration shut = Duration.ZERO;
 
         private final List<CompletableFuture<byte[]>> serving = new ArrayList<>();
@@ -203,11 +212,11 @@ final class TestGroup implements GroupViews {
                     self,
                     new NodePorts(process, network, disk, disk, TestGroup.this::record),
                     limits,
-                    new RowRoom(limits),
+                    room.get(),
                     new Quorums(process, new Peers(network, self.site(), Optional::empty), TestGroup.this, limits),
                     this,
                     (to, from, shard, isUrgent) -> {
-                        CompletableFuture<Void> copied = copy(to, from, shard);
+                        CompletableFuture<Void> copied = mayCopy ? copy(to, from, shard) : new CompletableFuture<>();
                         process.after(
                                 limits.callTimeout(), () -> copied.completeExceptionally(new Unavailable("timed out")));
                         return copied;

@@ -10,19 +10,24 @@ import dev.decant.protocol.row.KeyPage;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
+import dev.decant.store.format.Lineage;
+import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.QuorumRows;
+import dev.decant.store.quorum.Quorums;
 import dev.decant.store.replica.TestGroup.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of replicas that differ, and go on doing so because their disks are full. */
 class UnequalReplicasTest {
@@ -103,6 +108,60 @@ class UnequalReplicasTest {
             rest = rest.beyond(page.end());
         }
         assertThat(listed).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
+    void unfilledReplicasSecondAFilledOneAndNeverEachOther() {
+        Shard shard = TestGroup.shard(2);
+        Storage storage = new Storage(shard.storage(), "hot", 1, STORAGE.runs());
+        List<Row> rows = group.rows("k", 20, 10);
+        Node filled = group.node(0);
+        group.nodes.forEach(it -> it.mayCopy = false);
+        loop.await(filled.run().load(List.of(new LocalReplica.Piece(shard, rows)), Optional.empty()));
+        loop.await(filled.run().markFilled(shard, "t", Lineage.NONE));
+
+        filled.isSilent = true;
+        assertThatThrownBy(() -> loop.await(server().read(storage, rows.get(0).key())))
+                .hasMessageContaining("not here");
+        assertThatThrownBy(() -> loop.await(server().write(storage, rows, true)))
+                .hasMessageContaining("not here");
+        filled.isSilent = false;
+        assertThat(loop.await(server().read(storage, rows.get(0).key()))).contains(rows.get(0));
+        assertThat(loop.await(server().scan(storage, KeySpan.ALL, 1000)).rows()).isEqualTo(rows);
+    }
+
+    /** Large answers never arrive, so all of them are under way at once. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 20_000})
+    void getsOfLargeRowsTakeTurnsThoughAReplicaHasSmallerOnesOrNone(int olderBytes) {
+        if (olderBytes > 0) {
+            written(200, olderBytes);
+        }
+        fill(0);
+        List<Row> rows = written(200, 300_000);
+        long[] underWay = {0};
+        Quorums tapped = group.client(
+                "site0",
+                network ->
+                        (address, isFar, lane, request, timeout) -> network.call(address, isFar, lane, request, timeout)
+                                .thenCompose(answer -> {
+                                    underWay[0] += answer.length > 300_000 ? answer.length : 0;
+                                    return answer.length > 300_000
+                                            ? new CompletableFuture<>()
+                                            : CompletableFuture.completedFuture(answer);
+                                }));
+        QuorumRows server = new QuorumRows(loop.of(() -> true), tapped, new StoreLimits() {
+            @Override
+            public int largeReadBytesAtOnce() {
+                return 1 << 20;
+            }
+        });
+        for (Row row : rows) {
+            server.read(STORAGE, row.key());
+            loop.pass(Duration.ofMillis(olderBytes > 10 ? 0 : 5));
+        }
+        loop.pass(ofSeconds(1));
+        assertThat(underWay[0]).as("four rows from each replica").isBetween(300_000L, 3 * 4 * 301_000L);
     }
 
     @Test
