@@ -134,6 +134,25 @@ class RequestedRepairTest {
                 .isFalse();
     }
 
+    /** No try of a barrier waits as long as the other site is behind. */
+    @Test
+    @Tag("slow")
+    void itEndsThoughABacklogNeverDoes() {
+        StoreWorld busy = StoreWorld.small(Limits.STANDARD, "east", "west");
+        busy.create("t", "hot", 1);
+        busy.world().backend().setLag("hot", WEST, ofMinutes(12).toNanos());
+        busy.put("east", "t", "early", "1");
+        String repair = busy.ask(role -> role.repairs().start(Optional.empty()));
+        State state = State.RUNNING;
+        for (int minutes = 0; minutes < 60 && state == State.RUNNING; minutes++) {
+            busy.put("east", "t", "busy", "minute " + minutes);
+            busy.world().runFor(ofMinutes(1));
+            state = busy.ask(role -> role.repairs().status(repair, ""));
+        }
+        assertThat(state).isEqualTo(State.DONE);
+        assertThat(busy.get("west", "t", "early")).contains("1");
+    }
+
     @Test
     @Tag("slow")
     void itFailsIfItGetsNowhere() {

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +43,7 @@ public final class BarrierRepair {
     /** Each by itself: behind a backlog, all of a group's would seldom pass in the same try. */
     private final Map<Barrier, CompletableFuture<Void>> passed = new HashMap<>();
 
+    private final Map<Barrier, Supplier<CompletableFuture<Void>>> tries = new HashMap<>();
     private final Set<String> repaired = new HashSet<>();
     private List<String> sites = List.of();
     private State state = State.RUNNING;
@@ -87,6 +89,7 @@ public final class BarrierRepair {
         if (!settings.sites().equals(sites)) {
             sites = settings.sites();
             passed.clear();
+            tries.clear();
             repaired.clear();
         }
         return pass(Group.CATALOG)
@@ -154,7 +157,8 @@ public final class BarrierRepair {
     private CompletableFuture<Void> pass(Barrier barrier) {
         CompletableFuture<Void> pass = passed.get(barrier);
         if (pass == null || pass.isCompletedExceptionally()) {
-            pass = barriers.pass(barrier.group, barrier.from, barrier.to);
+            pass = tries.computeIfAbsent(barrier, it -> barriers.triesAt(it.group, it.from, it.to))
+                    .get();
             passed.put(barrier, pass);
         }
         return pass;

@@ -1,6 +1,7 @@
 package dev.decant.store.replica;
 
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -10,16 +11,27 @@ import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.PeerCalls.Batch;
 import dev.decant.store.replica.PeerCalls.Trimmed;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Compares a shard in full with a sender whose log no longer reaches back to this replica's vector. */
 final class Comparisons {
-    /** The comparison with one run has got as far as {@code next}, and began when that run's vector was {@code vector}. */
-    private record Progress(long run, LogVector vector, Key next) {}
+    /** So many shards share a round trip. Each next page of a shard is four times larger, until it has one to itself. */
+    private static final int SHARDS_AT_ONCE = 128;
+
+    private static final int FIRST_PAGE_BYTES = 8 << 10;
+
+    /** Below the key {@code next}, the shard has all that the vector covers. */
+    private record Progress(LogVector vector, Key next, int pageBytes) {}
+
+    private record Page(Shard shard, Progress from, PeerCalls.Compared answer) {}
 
     /** One comparison at a time with each site: the next is then mostly not needed. */
     private record Turns(ConcurrencyLimiter limiter, Map<Shard, Progress> progress) {}
@@ -43,7 +55,8 @@ final class Comparisons {
         this.links = links;
     }
 
-    CompletableFuture<Void> run(Answer<?> sender, Batch batch) {
+    /** @param isWanted a stream that has ended must not keep its turn: what it would reach is too old for the next */
+    CompletableFuture<Void> run(Answer<?> sender, Batch batch, BooleanSupplier isWanted) {
         long run = sender.voice().run();
         latest.put(sender.from().id(), new Heard(run, latestOf(sender, batch)));
         if (batch.trimmed().isEmpty()) {
@@ -54,12 +67,7 @@ final class Comparisons {
         }
         Turns turns = bySite.computeIfAbsent(
                 sender.from().site(), it -> new Turns(new ConcurrencyLimiter(() -> 1), new HashMap<>()));
-        return Async.forEach(
-                batch.trimmed(),
-                1,
-                trimmed -> turns.limiter.pass(() -> Async.repeatWhile(
-                                () -> isNeeded(trimmed), () -> page(sender, batch, trimmed.shard(), turns.progress))
-                        .thenRun(() -> turns.progress.remove(trimmed.shard()))));
+        return turns.limiter.pass(() -> new Sweep(sender, batch, turns.progress).run(isWanted));
     }
 
     private LogVector latestOf(Answer<?> sender, Batch batch) {
@@ -67,39 +75,107 @@ final class Comparisons {
         return heard != null && heard.run == sender.voice().run() ? heard.vector.raise(batch.vector()) : batch.vector();
     }
 
+    private LogVector has(Shard shard) {
+        return core.state().vector().raise(compared.getOrDefault(shard, LogVector.EMPTY));
+    }
+
     private boolean isNeeded(Trimmed trimmed) {
-        LogVector has = core.state().vector().raise(compared.getOrDefault(trimmed.shard(), LogVector.EMPTY));
-        return !has.covers(trimmed.upTo())
+        return !has(trimmed.shard()).covers(trimmed.upTo())
                 && !core.state().shard(trimmed.shard()).state().isSealed();
     }
 
-    private CompletableFuture<Void> page(Answer<?> sender, Batch batch, Shard shard, Map<Shard, Progress> progress) {
-        long run = sender.voice().run();
-        Progress earlier = progress.get(shard);
-        Progress at = earlier != null && earlier.run == run
-                ? earlier
-                : new Progress(
-                        run, latestOf(sender, batch), Key.first(shard.range().from()));
-        Intake intake = new Intake(core, links, sender);
-        return links.callAgain(sender, PeerCalls.COMPARE, new PeerCalls.Compare(shard, at.next))
-                .thenCompose(page -> {
-                    List<Intake.Entry> entries = Intake.entries(shard, Origin.REPEATED, page.heads());
-                    return (page.sealed() ? intake.store(List.of(), List.of(shard)) : intake.obtain(entries))
-                            .thenRun(() -> {
-                                if (page.next().isPresent()) {
-                                    progress.put(
-                                            shard,
-                                            new Progress(
-                                                    run, at.vector, page.next().get()));
-                                } else {
-                                    progress.remove(shard);
-                                    compared.merge(shard, at.vector, LogVector::raise);
-                                    core.record(
-                                            Event.SHARD_COMPARED,
-                                            "storage " + shard.storage() + " with "
-                                                    + sender.from().node().name());
-                                }
-                            });
-                });
+    /** The comparisons that one batch asks for, in waves of about a page. */
+    private final class Sweep {
+        final Answer<?> sender;
+        final Batch batch;
+        final Map<Shard, Progress> progress;
+        final Iterator<Trimmed> rest;
+        final List<Trimmed> begun = new ArrayList<>();
+        final int wholePage = core.limits().pageBytes();
+        boolean heedsBound;
+
+        Sweep(Answer<?> sender, Batch batch, Map<Shard, Progress> progress) {
+            this.sender = sender;
+            this.batch = batch;
+            this.progress = progress;
+            this.rest = batch.trimmed().iterator();
+        }
+
+        CompletableFuture<Void> run(BooleanSupplier isWanted) {
+            return Async.repeatWhile(this::hasMore, () -> {
+                if (!isWanted.getAsBoolean()) {
+                    throw new Unavailable("the stream has ended");
+                }
+                return Async.map(askWave(), page -> page).thenCompose(this::take);
+            });
+        }
+
+        boolean hasMore() {
+            for (Trimmed over : begun.stream().filter(it -> !isNeeded(it)).toList()) {
+                begun.remove(over);
+                progress.remove(over.shard());
+            }
+            while (begun.size() < SHARDS_AT_ONCE && rest.hasNext()) {
+                Optional.of(rest.next()).filter(Comparisons.this::isNeeded).ifPresent(begun::add);
+            }
+            return !begun.isEmpty();
+        }
+
+        List<CompletableFuture<Page>> askWave() {
+            List<CompletableFuture<Page>> pages = new ArrayList<>();
+            long bytes = 0;
+            for (int i = 0; i < begun.size() && bytes < wholePage; i++) {
+                Shard shard = begun.get(i).shard();
+                Progress at = resume(begun.get(i));
+                int most = heedsBound ? Math.max(at.pageBytes, wholePage / begun.size()) : wholePage;
+                bytes += most;
+                pages.add(links.callAgain(sender, PeerCalls.COMPARE, new PeerCalls.Compare(shard, at.next, most))
+                        .thenApply(answer -> new Page(shard, at, answer)));
+            }
+            return pages;
+        }
+
+        /** Any sender goes on where another has stopped, if what both had will do for this batch. */
+        Progress resume(Trimmed trimmed) {
+            Shard shard = trimmed.shard();
+            LogVector now = latestOf(sender, batch);
+            return Optional.ofNullable(progress.get(shard))
+                    .map(it -> new Progress(it.vector.lower(now), it.next, it.pageBytes))
+                    .filter(it -> has(shard).raise(it.vector).covers(trimmed.upTo()))
+                    .orElseGet(() ->
+                            new Progress(now, Key.first(shard.range().from()), Math.min(wholePage, FIRST_PAGE_BYTES)));
+        }
+
+        CompletableFuture<Void> take(List<Page> pages) {
+            Intake intake = new Intake(core, links, sender);
+            List<Intake.Entry> entries = pages.stream()
+                    .flatMap(it -> Intake.entries(it.shard, Origin.REPEATED, it.answer.heads()).stream())
+                    .toList();
+            List<Shard> seals = pages.stream()
+                    .filter(it -> it.answer.sealed())
+                    .map(Page::shard)
+                    .toList();
+            return CompletableFuture.allOf(intake.store(List.of(), seals), intake.obtain(entries))
+                    .thenRun(() -> pages.forEach(this::advance));
+        }
+
+        void advance(Page page) {
+            heedsBound = page.answer.heedsBound();
+            if (page.answer.next().isPresent()) {
+                progress.put(
+                        page.shard,
+                        new Progress(
+                                page.from.vector,
+                                page.answer.next().get(),
+                                Math.min(wholePage, 4 * page.from.pageBytes)));
+            } else {
+                progress.remove(page.shard);
+                compared.merge(page.shard, page.from.vector, LogVector::raise);
+                core.record(
+                        Event.SHARD_COMPARED,
+                        "storage " + page.shard.storage() + " with "
+                                + sender.from().node().name());
+            }
+        }
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -59,22 +60,24 @@ final class Follower {
     }
 
     private CompletableFuture<Void> applyNow(Answer<?> sender, Batch batch) {
-        return apply(sender, batch, Async.done(), Duration.ZERO).adopted;
+        return apply(sender, batch, Async.done(), Duration.ZERO, () -> true).adopted;
     }
 
     /**
      * Stores a batch's rows at once, and adopts its vector after the batch before it.
      *
      * @param grace how long a row that is lacking may take to come by another way, before it is fetched
+     * @param isWanted whether its stream still lasts
      */
-    Applying apply(Answer<?> answer, Batch batch, CompletableFuture<Void> previous, Duration grace) {
+    Applying apply(
+            Answer<?> answer, Batch batch, CompletableFuture<Void> previous, Duration grace, BooleanSupplier isWanted) {
         if (core.state().vector().covers(batch.reaches())) {
             return new Applying(Async.done(), previous);
         }
         // Many batches may wait behind a comparison, so what waits keeps no rows.
         Answer<?> sender = new Answer<>(answer.from(), answer.voice(), Call.NOTHING);
         Batch rest = batch.withoutChanges();
-        CompletableFuture<Void> turn = CompletableFuture.allOf(previous, comparisons.run(sender, rest));
+        CompletableFuture<Void> turn = CompletableFuture.allOf(previous, comparisons.run(sender, rest, isWanted));
         Intake intake = new Intake(core, links, sender);
         List<Intake.Entry> bare = new ArrayList<>();
         batch.changes().forEach(some -> bare.addAll(Intake.entries(some.shard(), some.origin(), some.heads())));

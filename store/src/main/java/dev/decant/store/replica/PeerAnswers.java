@@ -74,11 +74,12 @@ final class PeerAnswers {
     private Compared compare(Snapshot snapshot, PeerCalls.Compare compare) {
         Shard shard = compare.shard();
         if (snapshot.shard(shard).state().isSealed()) {
-            return new Compared(List.of(), Optional.empty(), true);
+            return new Compared(List.of(), Optional.empty(), true, true);
         }
         List<RowHead> heads = new ArrayList<>();
         List<Key> next = new ArrayList<>(1);
-        long[] room = {core.limits().pageBytes()};
+        int whole = core.limits().pageBytes();
+        long[] room = {compare.mostBytes() > 0 ? Math.min(whole, compare.mostBytes()) : whole};
         snapshot.rows().scan(shard, compare.from(), shard.range().to(), (key, value) -> {
             if (room[0] <= 0) {
                 next.add(key);
@@ -91,7 +92,7 @@ final class PeerAnswers {
             }
             return true;
         });
-        return new Compared(heads, next.stream().findFirst(), false);
+        return new Compared(heads, next.stream().findFirst(), false, true);
     }
 
     private PeerCalls.Fills fills(PeerCalls.AskFills ask) {

@@ -143,12 +143,16 @@ final class PeerCalls {
             @Tag(2) List<Shard> seals,
             @Tag(3) int answered) {}
 
-    record Compare(@Tag(1) Shard shard, @Tag(2) Key from) {}
+    /** @param mostBytes of the page, or 0 for a whole one */
+    record Compare(
+            @Tag(1) Shard shard, @Tag(2) Key from, @Tag(64) int mostBytes) {}
 
+    /** @param heedsBound false from a node of 0.6.0 or before, whose pages are always whole */
     record Compared(
             @Tag(1) List<RowHead> heads,
             @Tag(2) Optional<Key> next,
-            @Tag(3) boolean sealed) {}
+            @Tag(3) boolean sealed,
+            @Tag(64) boolean heedsBound) {}
 
     record Announce(@Tag(1) int seat, @Tag(2) Term term) {}
 

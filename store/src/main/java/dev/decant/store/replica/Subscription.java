@@ -246,7 +246,7 @@ final class Subscription {
                 appliedAt = heardAt;
             }
             Duration grace = core.limits().fetchAfter().plus(core.isFar(site) ? gather() : Duration.ZERO);
-            Follower.Applying batch = follower.apply(answer, answer.body().batch(), adopted, grace);
+            Follower.Applying batch = follower.apply(answer, answer.body().batch(), adopted, grace, () -> !isOver());
             adopted = batch.adopted();
             if (applying > 1 && Group.hasLines(core.state().group())) {
                 // The catalog's batches may wait long for a sync, and must not use up the stream's credit.

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A barrier gives one site's quorum of a group all that another site had acknowledged before. It takes the whole vectors of a
@@ -34,6 +35,9 @@ public final class Barriers {
         static final Lag NONE = new Lag(0, LogVector.EMPTY, LogVector.EMPTY);
     }
 
+    /** The marks that the try of that number took. */
+    private record Goal(long number, LogVector vector) {}
+
     private final Quorums quorums;
     private final StoreLimits limits;
     private final SharedRounds<Link, Link, LogVector> vectors =
@@ -45,6 +49,12 @@ public final class Barriers {
     private final Map<Barrier, Lag> lags = new HashMap<>();
 
     private final Map<Long, Long> advances = new HashMap<>();
+
+    /** Of the barriers that keep failing: the oldest marks that are still awaited, and the last try whose marks were reached. */
+    private final Map<Barrier, Goal> awaited = new HashMap<>();
+
+    private final Map<Barrier, Long> reached = new HashMap<>();
+    private long tries;
 
     public Barriers(Quorums quorums, StoreLimits limits) {
         this.quorums = quorums;
@@ -61,6 +71,15 @@ public final class Barriers {
                 .group(group)
                 .thenCompose(view -> quorums.groups().findHost(view, to))
                 .thenCompose(host -> host.isEmpty() ? Async.done() : barriers.join(barrier, barrier));
+    }
+
+    /** A barrier for a caller that tries until it passes. A later try is content with the marks of an earlier one, so a backlog need not end. */
+    public Supplier<CompletableFuture<Void>> triesAt(long group, String from, String to) {
+        long since = tries;
+        return () -> pass(group, from, to)
+                .exceptionallyCompose(failure -> reached.getOrDefault(new Barrier(group, from, to), 0L) > since
+                        ? Async.done()
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** How often one of the group's barriers has failed, though it had come closer since its last try. */
@@ -83,19 +102,17 @@ public final class Barriers {
     private CompletableFuture<Void> run(Barrier barrier) {
         Lag last = lags.getOrDefault(barrier, Lag.NONE);
         Duration patience = limits.callTimeout().multipliedBy(2L << Math.min(MOST_DOUBLINGS, last.failures));
+        long number = ++tries;
         return vectorOf(barrier.group, barrier.from)
-                .thenCompose(vector -> quorums.askAll(
-                                barrier.group,
-                                barrier.to,
-                                holder -> quorums.patient()
-                                        .call(
-                                                holder,
-                                                ReplicaCalls.COVER,
-                                                new ReplicaCalls.Cover(vector, List.of(), patience),
-                                                patience.plus(limits.callTimeout())))
-                        .thenRun(() -> lags.remove(barrier))
+                .thenCompose(vector -> cover(barrier, vector, patience)
+                        .thenRun(() -> {
+                            lags.remove(barrier);
+                            awaited.remove(barrier);
+                        })
                         // Only a quorum that answers can be said to lag.
                         .exceptionallyCompose(failure -> vectorOf(barrier.group, barrier.to)
+                                .thenCompose(has -> lookBack(barrier, new Goal(number, vector), has)
+                                        .thenApply(looked -> has))
                                 .thenAccept(has -> {
                                     lags.put(barrier, new Lag(last.failures + 1, vector, has));
                                     if (!last.had.covers(has.lower(last.wanted))) {
@@ -106,5 +123,25 @@ public final class Barriers {
                                             barrier.to + " to take " + Reason.BACKLOG.words() + " from " + barrier.from,
                                             Async.cause(failure));
                                 })));
+    }
+
+    private CompletableFuture<Void> lookBack(Barrier barrier, Goal failed, LogVector someHave) {
+        Goal oldest = awaited.computeIfAbsent(barrier, first -> failed);
+        return someHave.covers(oldest.vector)
+                ? Async.bestEffort(
+                        cover(barrier, oldest.vector, limits.callTimeout()).thenRun(() -> {
+                            reached.put(barrier, oldest.number);
+                            awaited.put(barrier, failed);
+                        }))
+                : Async.done();
+    }
+
+    private CompletableFuture<?> cover(Barrier barrier, LogVector vector, Duration patience) {
+        ReplicaCalls.Cover cover = new ReplicaCalls.Cover(vector, List.of(), patience);
+        return quorums.askAll(
+                barrier.group,
+                barrier.to,
+                holder ->
+                        quorums.patient().call(holder, ReplicaCalls.COVER, cover, patience.plus(limits.callTimeout())));
     }
 }

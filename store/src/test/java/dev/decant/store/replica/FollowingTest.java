@@ -321,6 +321,67 @@ class FollowingTest {
     }
 
     @Test
+    void streamsThatHaveEndedLeaveNoComparisonsForTheNextToWaitFor() {
+        group = new TestGroup(1, 2, 3, new TinyLimits(1500));
+        for (int i = 0; i < 600; i++) {
+            group.awaitEverywhere(writeOnlyTo(0), SOON);
+        }
+        group.lag = ofMillis(100);
+        for (int breaks = 0; breaks < 3; breaks++) {
+            group.nodes.subList(3, 6).forEach(it -> it.hearsOthers = false);
+            turnTheLogsOver();
+            group.nodes.forEach(it -> it.hearsOthers = true);
+            group.loop.pass(ofSeconds(2));
+        }
+        // One comparison takes 30 s.
+        group.loop.await(group.node(3).run().cover(group.node(0).run().vector(), ofSeconds(40)));
+    }
+
+    private void turnTheLogsOver() {
+        for (int i = 0; i < 20; i++) {
+            group.loop.await(group.write("site0", List.of(group.row("hot", 10))));
+            group.loop.pass(ofMillis(50));
+        }
+    }
+
+    @Test
+    void aComparisonGoesOnWithAnotherSender() {
+        group = new TestGroup(1, 2, 3, new TinyLimits(1500));
+        group.isCut = true;
+        for (int i = 0; i < 600; i++) {
+            writeOnlyTo(0);
+            group.loop.pass(ofMillis(50));
+        }
+        group.lag = ofMillis(100);
+        group.isCut = false;
+        LogVector all = group.node(0).run().vector();
+        for (int restarts = 0; restarts < 30; restarts++) {
+            group.loop.pass(ofSeconds(5));
+            group.node(restarts % 3).kill();
+            group.node(restarts % 3).start();
+        }
+        assertThat(group.node(3).run().vector().covers(all)).isTrue();
+    }
+
+    @Test
+    void manySmallShardsShareTheRoundTripsOfTheirComparisons() {
+        group = new TestGroup(1, 2, 1, new StoreLimits() {
+            @Override
+            public long logBytes() {
+                return 1500;
+            }
+        });
+        group.isCut = true;
+        Row row = group.row("k", 10);
+        List<Shard> shards = IntStream.range(2, 502).mapToObj(TestGroup::shard).toList();
+        shards.forEach(it -> group.loop.await(group.node(0).run().write(it, List.of(row), true)));
+        group.lag = ofMillis(100);
+        group.isCut = false;
+        group.loop.await(group.node(1).run().cover(group.node(0).run().vector(), ofSeconds(15)));
+        assertThat(shards).allMatch(it -> group.node(1).has(it, row));
+    }
+
+    @Test
     void oldEntriesGoOnlyOnceEverySiteHasThem() {
         group = new TestGroup(1, 2, 3, new StoreLimits() {
             @Override
