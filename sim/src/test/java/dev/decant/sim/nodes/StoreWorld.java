@@ -42,8 +42,13 @@ public final class StoreWorld {
     }
 
     public StoreWorld(long seed, SimulatedStore.Shape shape, Limits limits, String... sites) {
-        world = founded(seed, shape, sites);
-        deployment = new Deployment(world, new Deployment.Shape(2, 1, shape.lease(), limits));
+        this(founded(seed, shape, sites), limits);
+    }
+
+    StoreWorld(World founded, Limits limits) {
+        world = founded;
+        deployment = new Deployment(
+                world, new Deployment.Shape(2, 1, world.nodes().shape().lease(), limits));
         InvariantChecker checker = new InvariantChecker(deployment);
         client = new Client(checker);
         ending = new RecoveryChecks(checker, client);
@@ -124,6 +129,10 @@ public final class StoreWorld {
 
     public void awaitNodes() {
         ending.eventually("P4", world.nodes()::unready);
+    }
+
+    boolean haveAllSitesJoined() {
+        return ending.unjoined().isEmpty();
     }
 
     /** Ends all faults, and checks that everything comes right. */

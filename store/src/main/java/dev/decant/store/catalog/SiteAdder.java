@@ -9,13 +9,13 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
-import dev.decant.store.call.Peers;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
+import dev.decant.store.quorum.PatientCalls;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -175,7 +175,7 @@ public record SiteAdder(StoreClient store) {
     }
 
     private CompletableFuture<?> introduce(NodeRef node, Charter charter) {
-        Peers peers = store.quorums().peers();
+        PatientCalls peers = store.quorums().patient();
         return peers.call(node, NodeCalls.GREET, Call.NOTHING, store.limits().callTimeout())
                 .thenCompose(greeting -> greeting.charter().isEmpty()
                                 && greeting.node().name().equals(node.name())

@@ -13,7 +13,7 @@ import dev.decant.store.format.Holder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +29,7 @@ final class SiteLease {
     private final long startedNanos;
     private boolean isSure;
     private @Nullable LeaseStart granted;
+    private @Nullable Doubt doubt;
 
     SiteLease(StoreClient store, BooleanSupplier isToldToGoOn, BooleanSupplier hasSeenFounding) {
         this.hasSeenFounding = hasSeenFounding;
@@ -48,14 +49,14 @@ final class SiteLease {
     }
 
     CompletableFuture<Void> renew() {
-        return grantAfter(() -> store.readCharter().thenRun(() -> isSure = true))
-                .exceptionallyCompose(
-                        failure -> grantAfter(() -> store.charters().get().thenCompose(this::askNodes)));
+        return grantAfter(asked -> store.readCharter().thenRun(() -> isSure = true))
+                .exceptionallyCompose(failure ->
+                        grantAfter(asked -> store.charters().get().thenCompose(charter -> askNodes(charter, asked))));
     }
 
-    private CompletableFuture<Void> grantAfter(Supplier<CompletableFuture<Void>> read) {
+    private CompletableFuture<Void> grantAfter(Function<LeaseStart, CompletableFuture<Void>> read) {
         LeaseStart asked = new LeaseStart(loop, store.metadata());
-        return read.get().thenRun(() -> {
+        return read.apply(asked).thenRun(() -> {
             granted = asked;
         });
     }
@@ -64,25 +65,65 @@ final class SiteLease {
      * A catalog that has lost its power must hear other sites before it can be read, and would wait for itself. Its nodes'
      * notes have the fences too. If all of those notes may be old, the other sites know better.
      */
-    private CompletableFuture<Void> askNodes(Charter charter) {
+    private CompletableFuture<Void> askNodes(Charter charter, LeaseStart asked) {
         Group catalog = charter.catalog(Group.CATALOG);
-        return Async.map(admittedIn(catalog, site), this::greet)
-                .thenCompose(here -> here.contains(true)
-                        ? Async.done()
-                        : Async.map(
-                                        catalog.sites().stream()
-                                                .filter(store.charters()::isPartner)
-                                                .toList(),
-                                        other -> ask(admittedIn(catalog, other))
-                                                .thenApply(heard -> heard ? site : other))
-                                .thenAccept(silent -> silent.stream()
-                                        .filter(other ->
-                                                store.charters().isPartner(other) && !isToldToGoOn.getAsBoolean())
-                                        .findFirst()
-                                        .ifPresent(other -> {
-                                            throw new Unavailable("site " + other + " to say who is retired");
-                                        }))
-                                .thenRun(this::requireTimeForReminders));
+        return Async.map(admittedIn(catalog, site), this::greet).thenCompose(here -> {
+            if (here.contains(true)) {
+                return Async.done();
+            }
+            if (doubt == null
+                    || !doubt.lastLook.isWithin(store.charters().leases().toHold())) {
+                doubt = new Doubt(asked);
+            }
+            doubt.lastLook = asked;
+            return doubt.hearOtherSites(catalog).thenRun(this::requireTimeForReminders);
+        });
+    }
+
+    /**
+     * A time in which no node of the catalog is sure. In a lag the other sites' word is older than a lease when it comes. It counts all
+     * the same if this node has looked at the notes in every lease since it asked: no fence can have passed it by in that time.
+     */
+    private final class Doubt {
+        LeaseStart lastLook;
+        CompletableFuture<Void> asking = Async.done();
+        boolean hasHeard;
+
+        Doubt(LeaseStart first) {
+            this.lastLook = first;
+        }
+
+        CompletableFuture<Void> hearOtherSites(Group catalog) {
+            if (asking.isDone()) {
+                asking = askOtherSites(catalog).thenRun(() -> hasHeard = true);
+            }
+            return hasHeard
+                    ? Async.done()
+                    : CompletableFuture.anyOf(
+                                    asking,
+                                    Async.sleep(
+                                            loop,
+                                            store.charters().leases().toHold().dividedBy(3)))
+                            .thenRun(() -> {
+                                if (!hasHeard) {
+                                    throw new Unavailable("the other sites to say who is retired");
+                                }
+                            });
+        }
+    }
+
+    private CompletableFuture<Void> askOtherSites(Group catalog) {
+        return Async.map(
+                        catalog.sites().stream()
+                                .filter(store.charters()::isPartner)
+                                .toList(),
+                        other -> ask(admittedIn(catalog, other)).thenApply(heard -> heard ? site : other))
+                .thenAccept(silent -> silent.stream()
+                        .filter(other -> store.charters().isPartner(other) && !isToldToGoOn.getAsBoolean())
+                        .findFirst()
+                        .ifPresent(other -> {
+                            throw new Unavailable("site " + other + " to say who is retired");
+                        }));
     }
 
     private static List<Holder> admittedIn(Group catalog, String site) {
@@ -100,7 +141,7 @@ final class SiteLease {
 
     private CompletableFuture<Boolean> greet(Holder holder) {
         return store.quorums()
-                .peers()
+                .patient()
                 .call(
                         holder.node(),
                         NodeCalls.GREET,

@@ -13,9 +13,11 @@ import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -34,12 +36,20 @@ public final class PatientCalls {
 
         long sentAt;
         long tripNanos;
+
+        boolean isOlderThan(long moment) {
+            return tripNanos == 0 || moment - sentAt > 0;
+        }
     }
 
     private final ProtocolLoop loop;
     private final Peers peers;
     private final StoreLimits limits;
     private final Map<String, Lag> byNode = new HashMap<>();
+
+    /** The latest long measurement of each site's ring. It stands for the nodes that have none, or each would fail a call first. */
+    private final Map<List<String>, Lag> byRing = new HashMap<>();
+
     private boolean outwaitsLags;
 
     PatientCalls(ProtocolLoop loop, Peers peers, StoreLimits limits) {
@@ -56,20 +66,29 @@ public final class PatientCalls {
     /** @param timeout what the call may take without a lag */
     public <Q extends Record, A extends Record> CompletableFuture<Answer<A>> call(
             Holder to, Call<Q, A> call, Q request, Duration timeout) {
+        return call(to.node(), timeout, patience -> peers.call(to, call, request, patience));
+    }
+
+    public <Q extends Record, A extends Record> CompletableFuture<A> call(
+            NodeRef to, Call<Q, A> call, Q request, Duration timeout) {
+        return call(to, timeout, patience -> peers.call(to, call, request, patience));
+    }
+
+    private <R> CompletableFuture<R> call(NodeRef to, Duration timeout, Function<Duration, CompletableFuture<R>> send) {
         if (!outwaitsLags || to.site().equals(peers.site())) {
-            return peers.call(to, call, request, timeout);
+            return send.apply(timeout);
         }
         long due = loop.nanos() + timeout.toNanos();
         Duration slack = slackFor(to);
-        CompletableFuture<Answer<A>> answer = new CompletableFuture<>();
-        Async.whenEnded(peers.call(to, call, request, timeout.plus(slack)), (result, failure) -> {
+        CompletableFuture<R> answer = new CompletableFuture<>();
+        Async.whenEnded(send.apply(timeout.plus(slack)), (result, failure) -> {
             if (failure == null) {
                 answer.complete(result);
                 return;
             }
             // A network's timers may be a little early.
             if (due - loop.nanos() < timeout.toNanos() / 2) {
-                probe(to.node());
+                probe(to);
             }
             answer.completeExceptionally(Async.cause(failure));
         });
@@ -81,20 +100,34 @@ public final class PatientCalls {
 
     /** How much longer than its timeout a call to that replica now waits. */
     public Duration slackFor(Holder to) {
-        Lag lag = byNode.get(to.node().name());
-        return lag == null || loop.nanos() - lag.sentAt > TRIPS_REMEMBERED * lag.tripNanos || peers.isRetired(to.site())
-                ? Duration.ZERO
-                : Duration.ofNanos(2 * lag.tripNanos);
+        return slackFor(to.node());
+    }
+
+    private Duration slackFor(NodeRef to) {
+        Lag own = byNode.get(to.name());
+        Lag ofRing = byRing.get(ringOf(to));
+        Lag lag = own == null || (ofRing != null && !isFresh(own) && own.isOlderThan(ofRing.sentAt)) ? ofRing : own;
+        return lag != null && isFresh(lag) && !peers.isRetired(to.site())
+                ? Duration.ofNanos(2 * lag.tripNanos)
+                : Duration.ZERO;
+    }
+
+    private boolean isFresh(Lag lag) {
+        return lag.tripNanos > 0 && loop.nanos() - lag.sentAt <= TRIPS_REMEMBERED * lag.tripNanos;
+    }
+
+    private static List<String> ringOf(NodeRef node) {
+        return List.of(node.site(), node.ring());
     }
 
     /** A call that was lost must not wait out a lag that has ended, or a site that has been retired. */
-    private void watch(Holder to, long due, CompletableFuture<?> answer) {
+    private void watch(NodeRef to, long due, CompletableFuture<?> answer) {
         if (answer.isDone()) {
             return;
         }
-        probe(to.node());
+        probe(to);
         if (loop.nanos() - due >= slackFor(to).toNanos()) {
-            answer.completeExceptionally(new Unavailable("node " + to.node().name() + " does not answer"));
+            answer.completeExceptionally(new Unavailable("node " + to.name() + " does not answer"));
         } else {
             loop.after(limits.callTimeout(), () -> watch(to, due, answer));
         }
@@ -112,9 +145,14 @@ public final class PatientCalls {
                     lag.probes.add(timeout);
                     Async.whenEnded(peers.call(node, NodeCalls.GREET, Call.NOTHING, timeout), (greeting, failure) -> {
                         lag.probes.remove(timeout);
-                        if (failure == null && (lag.tripNanos == 0 || sentAt - lag.sentAt > 0)) {
+                        if (failure == null && lag.isOlderThan(sentAt)) {
                             lag.sentAt = sentAt;
                             lag.tripNanos = loop.nanos() - sentAt;
+                            if (lag.tripNanos > least.toNanos() / 2) {
+                                byRing.put(ringOf(node), lag);
+                                // Long work may not call this node again for many round trips.
+                                probe(node);
+                            }
                         }
                     });
                 });
