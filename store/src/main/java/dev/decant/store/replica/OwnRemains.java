@@ -190,7 +190,7 @@ final class OwnRemains {
                         .call(
                                 other,
                                 PeerCalls.COMPARE,
-                                new PeerCalls.Compare(shard, rest.from.orElseThrow()),
+                                new PeerCalls.Compare(shard, rest.from.orElseThrow(), 0),
                                 core.limits().callTimeout())
                         .thenApply(Answer::body)
                         .thenAccept(page -> {
