@@ -7,6 +7,7 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.LeaseStart;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.Collection;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.decant.store.catalog;
 
 import dev.decant.protocol.Safeguard;
-import dev.decant.protocol.lease.LeaseStart;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.LeaseStart;
 import dev.decant.store.format.Group;
 import java.time.Duration;
 import java.util.HashSet;

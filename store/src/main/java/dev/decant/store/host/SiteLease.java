@@ -1,9 +1,9 @@
 package dev.decant.store.host;
 
-import dev.decant.protocol.lease.LeaseStart;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.LeaseStart;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.StoreClient;

@@ -1,4 +1,4 @@
-package dev.decant.protocol.lease;
+package dev.decant.protocol.support;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.MetadataStore;
