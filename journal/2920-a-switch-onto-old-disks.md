@@ -17,7 +17,7 @@
 - The vector in the fact. Released processes refuse a fact that they cannot read.
 
 **Cost.** In each site a move writes two rows for each shard, and leaves two erasures for good. Each server reads them once if it uses the table, and again when a replica has joined anew. Tables with one copy pay nothing.
-If two replicas of a target join anew within a switch, its shards there wait for a mover and a quorum of the old copy. A guest's mover looks once a minute.
+If two replicas of a target join anew within a switch, or one does and another is dead, its shards there wait for a mover and a quorum of the old copy. A guest's mover looks once a minute.
 
 **Not covered.** Servers and movers of earlier releases neither check nor write proofs. Exports of a retired site or a deleted table are not checked, nor is any table before an upgrade from Cassandra has ended.
 
