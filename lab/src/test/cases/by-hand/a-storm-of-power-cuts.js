@@ -4,4 +4,4 @@
 'use strict';
 const {cluster} = require('../lib'), {install, nodesOf} = require('../lib-power');
 
-require('./lib-play').play('a-storm-of-power-cuts', ['power', 'cut', 'hold'], () => install(nodesOf(cluster().sites)));
+require('../lib-play').play('a-storm-of-power-cuts', ['power', 'cut', 'hold'], () => install(nodesOf(cluster().sites)));

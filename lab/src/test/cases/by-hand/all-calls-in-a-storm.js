@@ -2,4 +2,4 @@
 // Clients use every call for documents while their tables move, processes fail and machines come and go. Each answer is held to the API's promises.
 // lib-play.js has the settings.
 'use strict';
-require('./lib-play').play('all-calls-in-a-storm');
+require('../lib-play').play('all-calls-in-a-storm');

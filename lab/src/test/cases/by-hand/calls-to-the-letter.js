@@ -3,9 +3,9 @@
 // PARTS chooses among the parts below, with commas between them.
 'use strict';
 const {fs, dir, sleep, say, fresh, range, noise} = require('../lib');
-const {clock, same, check, servers, ask, query, alone, inABatch, read, reserve, list, eventually} = require('./lib-record');
-const {verb} = require('./lib-storm');
-const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('./lib-letter');
+const {clock, same, check, servers, ask, query, alone, inABatch, read, reserve, list, eventually} = require('../lib-record');
+const {verb} = require('../lib-storm');
+const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('../lib-letter');
 
 const bearer = async fields => ({authorization: `Bearer ${(await gets('2xx', 'a token', ask(east, 'POST', '/v1/tokens', {name: fresh('token'), ...fields}))).json.token}`});
 async function restored({table}) {

@@ -3,9 +3,9 @@
 // and once the move shows `erased`, no node's files may hold them. PARTS chooses among the parts below, with commas between them.
 'use strict';
 const {fs, crypto, spawnSync, cluster, of, sleep, say, must, range, kill, start, reboot, starting, command} = require('../lib');
-const {check, checkLogs, servers, sites, ask, insist, isDefinite, reserve, list, eventually} = require('./lib-record');
-const {verb, freeze, restart, rebuilt, becomes} = require('./lib-storm');
-const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('./lib-letter');
+const {check, checkLogs, servers, sites, ask, insist, isDefinite, reserve, list, eventually} = require('../lib-record');
+const {verb, freeze, restart, rebuilt, becomes} = require('../lib-storm');
+const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('../lib-letter');
 
 const AGE = +(process.env.AGE ?? 5), collect = `${AGE}s`, gone = new Set();
 const secret = () => crypto.randomBytes(24).toString('base64url');

@@ -2,12 +2,12 @@
 // A large table moves between two rings again and again, while clients change rows all over it. In the midst of each fill comes one fault.
 // Afterwards both sites must have every row, also without the replica that was spared. MB is the table's size, and FAULTS chooses among those below.
 'use strict';
-const {fs, crypto, spawnSync, of, sleep, say, must, fresh, range, noise, reboot, probe} = require('../lib');
-const {note, chance, between, pick, tally, check, checkLogs, judge, sites, ask, isDefinite, insist, read, settle, list, eventually, createTable} = require('./lib-record');
-const {verb, freeze, restart} = require('./lib-storm');
+const {fs, crypto, spawnSync, of, sleep, say, must, fresh, range, noise, listens, reboot, probe} = require('../lib');
+const {note, chance, between, pick, shuffled, drawingApart, tally, check, checkLogs, judge, sites, ask, isDefinite, insist, read, settle, list, eventually, createTable} = require('../lib-record');
+const {verb, freeze, restart} = require('../lib-storm'), {log} = require('../lib-returning-node');
 
 const MB = +(process.env.MB ?? 160), PARTS = Math.ceil(MB / 1.5), table = fresh('large'), path = `/v1/tables/${table}`, [east, west] = sites();
-const wanted = new Map(), busy = new Set();
+const wanted = new Map(), busy = new Set(), rotten = [];
 const keyOf = (part, i) => i % 4 ? `${part}-${i}/` : `one/${part}-${i}`;
 const stateOf = (version, doc) => `${version} ${crypto.createHash('md5').update(doc.text).digest('hex')} ${doc.n}`;
 const filesOf = (node, ending) => fs.readdirSync(node.dataDir, {recursive: true}).filter(name => name.endsWith(ending)).map(name => `${node.dataDir}/${name}`);
@@ -18,6 +18,7 @@ const rot = node => restart(node, () => {
   const bytes = fs.readFileSync(file);
   bytes[Math.floor(bytes.length * between(0.1, 0.9))] ^= 0x55;
   fs.writeFileSync(file, bytes);
+  rotten.push(node);
 });
 async function setBack(node) {
   await freeze(node, () => spawnSync('cp', ['-a', node.dataDir, `${node.dataDir}.old`]));
@@ -71,30 +72,49 @@ async function scan(site, after) {
   const found = await list(site, table), wrong = found.filter(it => stateOf(it.version, it.doc) !== wanted.get(it.key));
   check('a scan is whole', found.length === wanted.size && new Set(found.map(it => it.key)).size === wanted.size && !wrong.length, after, site, found.length, wanted.size, wrong.slice(0, 5).map(it => it.key));
 }
+/**
+ * Damage that nobody has found yet is a fault that still goes on. Once a scan finds it, the frozen node is a second one, and the site rightly refuses.
+ * That node is then woken, the scans that had begun must still be whole, and they are made again without it after the rebuilding.
+ */
+async function scanWithout(spared, after) {
+  const neighbours = rotten.filter(p => p.site === spared.site && p.ring === spared.ring && p.name !== spared.name);
+  const finds = () => neighbours.reduce((sum, p) => sum + log(p).split('replica-set-aside').length - 1, 0);
+  for (let isOver = false; !isOver;) {
+    const before = finds();
+    if (!await eventually('a damaged replica is rebuilt', 400, async () => (await Promise.all(neighbours.map(listens))).every(Boolean))) judge();
+    let scans;
+    await freeze(spared, async () => {
+      scans = Promise.all([east, west].map(it => scan(it, after)));
+      while (!isOver && finds() === before) isOver = await Promise.race([scans, sleep(1)]);
+    });
+    await scans;
+    if (!isOver) say('a scan has met the damage');
+  }
+}
 async function repair() {
   const {id} = (await insist(() => ask(east, 'POST', '/v1/repairs', {tables: [table]}))).json;
   await eventually('a repair ends', 240, async () => (await ask(east, 'GET', `/v1/repairs/${id}`)).json.state === 'done');
 }
 
 async function moveThrough(fault, from, to) {
-  const site = pick(sites()), shuffled = ring => of('storage', site, ring).sort(() => between(-1, 1)), targets = shuffled(to), share = between(0.1, 0.45);
+  const site = pick(sites()), [sources, targets] = [from, to].map(ring => shuffled(of('storage', site, ring))), share = between(0.1, 0.45);
   const order = {placement: to, shards: pick([1, 4, 16, 256]), retain: '0s'}, key = {'idempotency-key': fresh('move')};
   const {json: {id}, text} = await insist(() => ask(east, 'POST', `${path}/moves`, order, key));
   must(id, `the move was refused: ${text}`);
   let on = true, move;
   const look = async () => move = (await insist(() => ask(east, 'GET', `${path}/moves/${id}`))).json;
   const ended = () => eventually('a move ends', 400, async () => (await look()).state === 'purged', look);
-  const clients = sites().flatMap(it => range(2).map(() => keepChanging(it, () => on)));
+  const clients = sites().flatMap(it => range(2).map(i => drawingApart(`${it} ${i}`, () => keepChanging(it, () => on))));
   await eventually('a fill begins', 240, async () => (await look()).progress.fraction > share, look);
   say(fault, site, JSON.stringify(order), `at ${move.state}, ${move.progress.fraction}`);
   note({fault, site, move});
   const wasFilling = move.state === 'created';
-  await FAULTS[fault](shuffled(from), targets, of('mover', site)[0], ended);
+  await FAULTS[fault](sources, targets, of('mover', site)[0], ended);
   await ended();
   on = false;
   await Promise.all(clients);
   await repair();
-  await freeze(targets[2], () => Promise.all([east, west].map(it => scan(it, fault))));
+  await scanWithout(targets[2], fault);
   judge();
   return wasFilling;
 }
@@ -105,9 +125,9 @@ probe('faults-amid-large-fills', async () => {
   await repair();
   // So that a fill lasts, however fast the machine is.
   await verb('background', 'set', '--node-share', '100', '--max-rate', `${Math.ceil(MB / 8)}MB/s`);
-  const rings = ['hot', 'cold'], faults = process.env.FAULTS?.split(',') ?? Object.keys(FAULTS).sort(() => between(-1, 1)), late = [];
+  const rings = ['hot', 'cold'], faults = process.env.FAULTS?.split(',') ?? shuffled(Object.keys(FAULTS)), late = [];
   for (const fault of faults) {
-    if (!await moveThrough(fault, ...rings)) late.push(fault);
+    if (!await drawingApart(fault, () => moveThrough(fault, ...rings))) late.push(fault);
     rings.reverse();
   }
   checkLogs();

@@ -3,9 +3,9 @@
 // its first answer, or 410 after ten minutes, and change nothing. A reservation that is first used late takes effect once, or not at all.
 'use strict';
 const {fs, of, sleep, range, say} = require('../lib');
-const {clock, pick, tally, count, check, checkLogs, insist, send, read, reserve} = require('./lib-record');
-const {restart} = require('./lib-storm');
-const {east, aTable, move, playParts} = require('./lib-letter');
+const {clock, pick, tally, count, check, checkLogs, insist, send, read, reserve} = require('../lib-record');
+const {restart} = require('../lib-storm');
+const {east, aTable, move, playParts} = require('../lib-letter');
 
 const KINDS = [
   version => ({op: 'put', ifMatch: version, doc: {n: 'repeated'}}),
