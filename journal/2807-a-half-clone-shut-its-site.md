@@ -8,6 +8,8 @@
 
 **Fix.** For a neighbour's join it takes back only the rows that both neighbours lack. The first four pages of those may use the disk's reserve. Every quorum has either the neighbour that has the row, or this replica, whose own join still takes back all. A neighbour that loses the row takes a new term, and the comparison is repeated for that.
 
+**What failed.** The first form asked for a page of heads for each page of rows, and so read each neighbour many times over. The case passed, but only after 140 s.
+
 **Rejected.** Leaving half clones out of joins. That gives stale reads where one has the last copy, and does nothing for damaged folders.
 
 **What is left,** by reading: two such folders in one group, on two such disks, still wait for room.

@@ -47,6 +47,11 @@ public record LostWrites(MetadataStore metadata) {
                 .thenCompose(last -> metadata.write(GROUPS, List.of(new MetadataRow(key, above(last), new byte[0]))));
     }
 
+    public CompletableFuture<Boolean> areRecordedIn(String group) {
+        return metadata.read(GROUPS, group, 1)
+                .thenApply(rows -> rows.stream().anyMatch(it -> it.key().startsWith(group)));
+    }
+
     CompletableFuture<Reading> read(SiteRegistry sites, MetadataReads.Source source) {
         return sites.retiredBy(source)
                 .thenCombine(

@@ -32,6 +32,8 @@ public interface LocalReplica {
 
     Holder self();
 
+    Roster roster();
+
     Handlers handlers();
 
     boolean isOpen();

@@ -2,10 +2,8 @@ package dev.decant.store.replica;
 
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
-import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
-import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -16,7 +14,6 @@ import dev.decant.store.replica.PeerCalls.Announce;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -146,7 +143,9 @@ final class OwnRemains {
     }
 
     /** What only fills had brought is copied from a replica that has the fill, with its lineage. */
-    private CompletableFuture<Void> takeBack(RemainsSnapshot folder, Shard shard, List<Holder> others) {
+    private CompletableFuture<Void> takeBack(RemainsSnapshot folder, Shard shard, List<Holder> neighbours) {
+        List<OthersHeads> others =
+                neighbours.stream().map(it -> new OthersHeads(core, it, shard)).toList();
         var rest = new Object() {
             Optional<Key> from = Optional.of(Key.first(shard.range().from()));
         };
@@ -166,7 +165,7 @@ final class OwnRemains {
                 });
     }
 
-    private CompletableFuture<Void> writeIfLacking(Shard shard, List<Row> rows, List<Holder> others) {
+    private CompletableFuture<Void> writeIfLacking(Shard shard, List<Row> rows, List<OthersHeads> others) {
         return core.reader().heads(Rows.places(shard, rows)).thenCompose(heads -> {
             List<Row> lacking = IntStream.range(0, rows.size())
                     .filter(i -> heads.get(i)
@@ -174,38 +173,9 @@ final class OwnRemains {
                             .isEmpty())
                     .mapToObj(rows::get)
                     .collect(Collectors.toCollection(ArrayList::new));
-            return Async.forEach(others, 1, other -> strikeThoseOf(other, shard, lacking))
+            return Async.forEach(others, 1, other -> other.strikeFrom(lacking))
                     .thenCompose(struck -> write(shard, lacking));
         });
-    }
-
-    /** @param rows in key order */
-    private CompletableFuture<Void> strikeThoseOf(Holder other, Shard shard, List<Row> rows) {
-        var rest = new Object() {
-            Optional<Key> from = rows.stream().map(Row::key).findFirst();
-        };
-        return Async.repeatWhile(
-                () -> rest.from.isPresent(),
-                () -> core.peers()
-                        .call(
-                                other,
-                                PeerCalls.COMPARE,
-                                new PeerCalls.Compare(shard, rest.from.orElseThrow(), 0),
-                                core.limits().callTimeout())
-                        .thenApply(Answer::body)
-                        .thenAccept(page -> {
-                            Map<Key, RowHead> heads =
-                                    page.heads().stream().collect(Collectors.toMap(RowHead::key, it -> it));
-                            rows.removeIf(row -> page.sealed()
-                                    || Optional.ofNullable(heads.get(row.key()))
-                                            .filter(it -> it.covers(row.head()))
-                                            .isPresent());
-                            rest.from = page.next()
-                                    .flatMap(next -> rows.stream()
-                                            .map(Row::key)
-                                            .filter(it -> it.compareTo(next) >= 0)
-                                            .findFirst());
-                        }));
     }
 
     private CompletableFuture<Void> write(Shard shard, List<Row> rows) {

@@ -26,10 +26,13 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
     private final Set<Shard> named = new TreeSet<>();
     private final Set<Shard> purged = new TreeSet<>();
 
+    private boolean showsALog;
+
     /** Its records and its log both name its shards, and either may be lost. */
     RemainsSnapshot(long group, Remains remains) {
         this.remains = remains;
         remains.scan(Column.STATE, Layout.FIRST, Layout.END, (key, value) -> {
+            showsALog |= key[0] == Layout.LOG_STATE;
             ReplicaSnapshot.recordIn(key, value)
                     .filter(it -> it.shard().group() == group)
                     .ifPresent(it -> (it.state() == ShardState.PURGED ? purged : named).add(it.shard()));
@@ -49,6 +52,11 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
 
     public Remains remains() {
         return remains;
+    }
+
+    /** Whether it says of any log how far that had come. */
+    public boolean showsALog() {
+        return showsALog;
     }
 
     /** Those of which it may have rows, if its replica knows of these. It does not block. */

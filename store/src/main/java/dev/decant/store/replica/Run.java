@@ -281,6 +281,11 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public Roster roster() {
+        return core.roster();
+    }
+
+    @Override
     public Traces traces() {
         return new Traces(core, trimmer);
     }

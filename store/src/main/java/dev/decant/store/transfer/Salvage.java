@@ -1,11 +1,13 @@
 package dev.decant.store.transfer;
 
+import dev.decant.protocol.documents.LostWrites;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Revival;
@@ -211,8 +213,7 @@ final class Salvage {
         Optional<Carry> purge = isSealed ? Optional.ofNullable(from.purges.remove(shard)) : Optional.empty();
         Optional<List<Shard>> keepers = isSealed ? purge.map(Carry::keepers) : Optional.of(List.of(shard));
         return bench.work(
-                        Optional.of(WorkPriority.REPAIR),
-                        () -> Pages.page(from.rows, shard, KeySpan.of(shard.range()), 1))
+                        Optional.of(priorityOf(from)), () -> Pages.page(from.rows, shard, KeySpan.of(shard.range()), 1))
                 .thenCompose(first -> {
                     if (first.rows().isEmpty()) {
                         return CompletableFuture.completedFuture(true);
@@ -242,10 +243,17 @@ final class Salvage {
     }
 
     private Handover handover(Folder from, Shard shard, Shard keeper, Optional<Sieve> sieve) {
-        Carry carry = new Carry(shard, List.of(keeper), false, WorkPriority.REPAIR, 0)
+        Carry carry = new Carry(shard, List.of(keeper), false, priorityOf(from), 0)
                 .through(sieve)
                 .vouching(true);
         return new Handover(bench, from.rows, carry, keeper, run::isOpen);
+    }
+
+    /** No hold stops it while the replica's catching up may need the folder's room. */
+    private WorkPriority priorityOf(Folder from) {
+        return !isReplaced && (!run.voice().voting() || from.rows.remains().crowdsDisk())
+                ? WorkPriority.HANDOVER
+                : WorkPriority.REPAIR;
     }
 
     private static void count(Folder from, Handover handover) {
@@ -265,11 +273,28 @@ final class Salvage {
         List<ShardRecord> filled = run.shards(it -> it.state() == ShardState.FILLED);
         return heardByVoters(known)
                 .thenCompose(heard ->
-                        bench.work(Optional.of(WorkPriority.REPAIR), () -> from.rows.mayHideMoreThan(heard, filled)))
+                        bench.work(Optional.of(priorityOf(from)), () -> from.rows.mayHideMoreThan(heard, filled)))
+                .thenCompose(mayHide -> mayHide || from.rows.showsALog() || known.isEmpty()
+                        ? CompletableFuture.completedFuture(mayHide)
+                        : mayOtherSitesHaveLost(known.get(0)))
                 .thenCompose(mayHide ->
                         !mayHide && remains.leftOut() == Remains.LeftOut.DAMAGE && remains.isSpare() && !isReplaced
                                 ? delete(from)
                                 : keep(from));
+    }
+
+    /** It fails while one of them is silent, which may yet turn out to be lost. */
+    private CompletableFuture<Boolean> mayOtherSitesHaveLost(Shard any) {
+        List<String> left = run.roster().otherSites();
+        int others = run.roster().group().sites().size() - 1;
+        if (left.size() < others || others == 0) {
+            return CompletableFuture.completedFuture(others > 0);
+        }
+        return Async.map(
+                        left,
+                        site -> bench.quorums()
+                                .askAll(any.group(), site, it -> bench.marks().of(it, any)))
+                .thenCompose(vote -> new LostWrites(bench.catalog()).areRecordedIn(Group.nameOf(any.group())));
     }
 
     private CompletableFuture<LogVector> heardByVoters(List<Shard> known) {
