@@ -19,6 +19,8 @@
 **Cost.** In each site a move writes two rows for each shard, and leaves two erasures for good. Each server reads them once if it uses the table, and again when a replica has joined anew. Tables with one copy pay nothing.
 If two replicas of a target join anew within a switch, or one does and another is dead, its shards there wait for a mover and a quorum of the old copy. A guest's mover looks once a minute.
 
+**A story that no longer caught its rule.** With one site, a promotion that surfaces brings its switch, whose proof now shakes hands. So `a-promotion-surfaces-under-a-paused-order` passes without `announce-any-change`. It stays, and `a-promotion-surfaces-without-its-switch`, its twin with two sites, catches the rule.
+
 **Not covered.** Servers and movers of earlier releases neither check nor write proofs. Exports of a retired site or a deleted table are not checked, nor is any table before an upgrade from Cassandra has ended.
 
 **Tests.** The stories `old-disks-at-the-switch`, which was expected to fail in `AssumptionsTest`, `old-disks-from-amid-the-switch` and `old-disks-beside-a-retained-copy`. The case `old-disks-after-a-switch` shows it on real processes, and fails on 5c2396e1.
