@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -52,6 +53,19 @@ class FormatsTest {
                 .as(
                         "a released format may change only with its version (protocol/FORMATS.md); then run with -Dformats.update")
                 .containsExactlyInAnyOrderElementsOf(Files.readAllLines(GOLDEN));
+    }
+
+    /** A hint is added to a record that has been released. Of any other type it would be required, and no earlier record could be read. */
+    @Test
+    void everyHintMayBeAbsent() {
+        List<Class<?>> withADefault = List.of(Optional.class, List.class, String.class);
+        assertThat(DECANT.stream()
+                        .filter(JavaClass::isRecord)
+                        .flatMap(type -> Arrays.stream(type.reflect().getRecordComponents()))
+                        .filter(it -> it.isAnnotationPresent(Tag.class)
+                                && it.getAnnotation(Tag.class).value() >= Tag.FIRST_HINT))
+                .isNotEmpty()
+                .allMatch(it -> it.getType().isPrimitive() || withADefault.contains(it.getType()));
     }
 
     @Test

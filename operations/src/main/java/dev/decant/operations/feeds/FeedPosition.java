@@ -4,6 +4,7 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Tag;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -17,10 +18,10 @@ public record FeedPosition(
         @Tag(1) long group,
         @Tag(2) LogVector vector,
         @Tag(3) int seat,
-        @Tag(64) LogVector detour,
+        @Tag(64) Optional<LogVector> detour,
         @Tag(65) List<String> passedOver) {
     FeedPosition(long group, LogVector vector, int seat) {
-        this(group, vector, seat, LogVector.EMPTY, List.of());
+        this(group, vector, seat, Optional.empty(), List.of());
     }
 
     /** In a group that is younger than the feed. */
@@ -33,7 +34,7 @@ public record FeedPosition(
     }
 
     FeedPosition raiseDetour(LogVector read) {
-        return new FeedPosition(group, vector, seat, detour.raise(read), passedOver);
+        return new FeedPosition(group, vector, seat, Optional.of(detouredTo().raise(read)), passedOver);
     }
 
     FeedPosition passingOver(List<String> storages) {
@@ -49,21 +50,25 @@ public record FeedPosition(
         return new FeedPosition(group, vector, seat);
     }
 
+    LogVector detouredTo() {
+        return detour.orElse(LogVector.EMPTY);
+    }
+
     boolean hasDetour() {
-        return !vector.covers(detour);
+        return !vector.covers(detouredTo());
     }
 
     LogVector furthest() {
-        return vector.raise(detour);
+        return vector.raise(detouredTo());
     }
 
     boolean covers(FeedPosition other) {
-        return vector.covers(other.vector) && furthest().covers(other.detour);
+        return vector.covers(other.vector) && furthest().covers(other.detouredTo());
     }
 
     FeedPosition merge(FeedPosition other) {
         FeedPosition both = raise(other.vector, other.progress() > progress() ? other.seat : seat)
-                .raiseDetour(other.detour)
+                .raiseDetour(other.detouredTo())
                 .passingOver(other.passedOver);
         return both.hasDetour() ? both : both.withoutDetour();
     }

@@ -287,7 +287,7 @@ final class FeedRead {
 
         @Override
         public boolean hasHad(LogVector entry, String storage) {
-            return cursor.position.detour().covers(entry)
+            return cursor.position.detouredTo().covers(entry)
                     && !cursor.position.passedOver().contains(storage);
         }
 
