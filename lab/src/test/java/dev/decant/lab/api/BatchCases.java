@@ -38,6 +38,7 @@ abstract class BatchCases {
         api.put("/v1/background", "{'maxBytesPerSecond':1}").expect(200);
         apply(api, plan).expect(202);
         apply(sites.last(), plan).expect(202);
+        api.put("/v1/background", "{'maxBytesPerSecond':1,'finishWithin':'1m'}").expect(409, "cannot-finish");
         sites.last().post("/v1/batches/in/pause", "").expect(202);
         List<ClusterProcess> movers =
                 cluster.processes(ClusterProcess.Role.MOVER, cluster.sites().get(0));
@@ -64,6 +65,19 @@ abstract class BatchCases {
     }
 
     @Test
+    void anotherSiteCanUseANewPlacementAtOnceAndThenItCannotBeRemoved() {
+        api.put("/v1/placements/loft", "{'ring':'hot','profile':'cold'}").expect(202);
+        sites.last().put("/v1/tables/lodger", "{'placement':'loft','shards':1}").expect(202);
+
+        api.delete("/v1/placements/loft").expect(409, "placement-not-empty");
+        JsonNode table = await(() -> api.get("/v1/tables/lodger").json(), it -> it.hasNonNull("primary"));
+        assertThat(table.at("/primary/placement").asText()).isEqualTo("loft");
+
+        api.delete("/v1/tables/lodger?retain=0s").expect(202);
+        await(() -> api.delete("/v1/placements/loft").status(), it -> it == 202);
+    }
+
+    @Test
     void whatIsWrongIsRefusedAndNamed() {
         Api.Answer bad = apply(api, "# mine\nnowhere placement=cold\nother shards=3");
         bad.expect(400, "bad-plan");
@@ -74,6 +88,7 @@ abstract class BatchCases {
         api.post("/v1/plans", "{'kind':'archive'}").expect(400, "invalid-body");
         api.post("/v1/plans", "{'kind':'drain','placement':'none'}").expect(400, "invalid-placement");
         api.put("/v1/background", "{'maxBytesPerSecond':0}").expect(400, "invalid-body");
+        api.put("/v1/background", "{'finishWithin':'1h'}").expect(409, "cannot-finish");
         api.put("/v1/placements/x", "{'ring':'unknown'}").expect(400, "invalid-placement");
         api.put("/v1/placements/catalog", "{'ring':'hot'}").expect(400, "invalid-placement");
         api.put("/v1/placements/cold", "{'ring':'hot','profile':'hot'}").expect(409, "placement-exists");

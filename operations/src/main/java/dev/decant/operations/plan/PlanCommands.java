@@ -60,7 +60,10 @@ public record PlanCommands(
                 .thenApply(limits -> Math.round(DurationEstimate.seconds(moves, bytes, limits.maxBytesPerSecond())));
     }
 
-    /** Closes a placement that holds nothing any more, and then looks again, for an order that came in between. */
+    /**
+     * Closes a placement that holds nothing any more, and then looks again, for an order that came in between. The first look
+     * asks every site too: once it is closed, movers turn away an order that another site has already answered.
+     */
     public CompletableFuture<Placement> remove(String name) {
         List<Placement> meant = placements.all().stream()
                 .filter(it -> it.isCalled(name))
@@ -70,7 +73,7 @@ public record PlanCommands(
             throw new RequestRefused(RequestRefused.Kind.NOT_FOUND, "placement-not-found", placements.choices());
         }
         Map<String, Long> closings = new HashMap<>();
-        return surveyor.exact()
+        return surveyor.ofEverySite()
                 .thenAccept(survey -> meant.forEach(it -> requireEmpty(it.name(), survey, "")))
                 .thenCompose(empty -> placements.close(name))
                 .thenRun(() -> meant.forEach(it -> closings.put(it.name(), placements.closingOf(it.name()))))

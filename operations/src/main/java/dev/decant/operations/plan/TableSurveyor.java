@@ -89,12 +89,7 @@ public final class TableSurveyor {
         return latest;
     }
 
-    /** One that begins now, and goes by the facts alone. */
-    CompletableFuture<TableSurvey> exact() {
-        return take(CompletableFuture.completedFuture(Map.of()), List.of());
-    }
-
-    /** The same, and it counts every order that any site has taken. Needs every site. */
+    /** One that begins now, goes by the facts alone, and counts every order that any site has taken. Needs every site. */
     CompletableFuture<TableSurvey> ofEverySite() {
         return MetadataReads.all(
                         (from, limit) -> ports.metadata().settle(CatalogIndexes.OPEN_ORDERS, from, limit),

@@ -132,6 +132,23 @@ class PlacementTest {
                 .hasMessageContaining("drain it");
     }
 
+    /** Had the removal closed the placement first, the movers would send the creation elsewhere. */
+    @Test
+    void aRemovalTurnsAwayNoCreationThatWasAnsweredBeforeIt() {
+        world.runFor(Duration.ofSeconds(5));
+        deployment
+                .movers()
+                .forEach(it -> it.machine().pause(Duration.ofSeconds(30).toNanos()));
+        world.backend().setLag(Backend.CATALOG, EAST, Duration.ofMinutes(1).toNanos());
+        create(WEST, "t", "cold");
+
+        assertThatThrownBy(() -> ask(EAST, server -> server.plans().remove("cold")))
+                .hasMessageContaining("drain it");
+        world.backend().heal();
+        world.runFor(Duration.ofMinutes(3));
+        assertThat(table("t").storages()).extracting(Storage::placement).containsExactly("cold");
+    }
+
     @Test
     void aCreationAndAMoveAreRepeatedThoughTheirPlacementIsRemoved() {
         Function<ServerRole, CompletableFuture<Created>> creation =
