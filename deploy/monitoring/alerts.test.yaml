@@ -168,3 +168,64 @@ tests:
           - {labels: '{alertname="DecantLeasesLapse"}', value: 1}
           - {labels: '{alertname="DecantMoveStuck"}', value: 1}
           - {labels: '{alertname="DecantInvariantBroken"}', value: 1}
+
+  - name: site a is just over each limit and site b just under, and each alert takes its time
+    interval: 1m
+    input_series:
+      - {series: 'decant_http_requests_seconds_count{site="a", status="200"}', values: 0+98790x40}
+      - {series: 'decant_http_requests_seconds_count{site="a", status="503"}', values: 0+110x40}
+      - {series: 'decant_http_requests_seconds_count{site="a", status="429"}', values: 0+1100x40}
+      - {series: 'decant_http_requests_seconds_count{site="b", status="200"}', values: 0+99010x40}
+      - {series: 'decant_http_requests_seconds_count{site="b", status="503"}', values: 0+90x40}
+      - {series: 'decant_http_requests_seconds_count{site="b", status="429"}', values: 0+900x40}
+      - {series: 'decant_rate_limited_total{site="a"}', values: 0+0x40}
+      - {series: 'decant_rate_limited_total{site="b"}', values: 0+0x40}
+      - {series: 'decant_batch_ops_total{site="a", status="200"}', values: 0+99890x40}
+      - {series: 'decant_batch_ops_total{site="a", status="503"}', values: 0+110x40}
+      - {series: 'decant_batch_ops_total{site="b", status="200"}', values: 0+99910x40}
+      - {series: 'decant_batch_ops_total{site="b", status="503"}', values: 0+90x40}
+      - {series: 'decant_node_disk_used_bytes{site="b", node="at-75"}', values: 75+0x40}
+      - {series: 'decant_node_disk_free_bytes{site="b", node="at-75"}', values: 25+0x40}
+      - {series: 'decant_node_disk_used_bytes{site="a", node="at-76"}', values: 76+0x40}
+      - {series: 'decant_node_disk_free_bytes{site="a", node="at-76"}', values: 24+0x40}
+      - {series: 'decant_node_disk_used_bytes{site="a", node="at-90"}', values: 90+0x40}
+      - {series: 'decant_node_disk_free_bytes{site="a", node="at-90"}', values: 10+0x40}
+      - {series: 'decant_node_disk_used_bytes{site="a", node="at-91"}', values: 91+0x40}
+      - {series: 'decant_node_disk_free_bytes{site="a", node="at-91"}', values: 9+0x40}
+      - {series: 'decant_node_up{site="a", node="n"}', values: 0+0x40}
+      - {series: 'decant_node_catching_up{site="a", node="n"}', values: 0+0x40}
+      - {series: 'decant_ready{site="a"}', values: 0+0x40}
+      - {series: 'decant_site_report_age_seconds{of="a"}', values: 1+60x40}
+      - {series: 'decant_agreement_age_seconds{placement="hot"}', values: 1+60x40}
+      - {series: 'decant_events_total{site="a", event="step-failed"}', values: 0+1x40}
+      - {series: 'decant_move_step_age_seconds{step="copied"}', values: 1+60x40}
+      - {series: 'decant_events_total{site="a", event="lease-lapsed"}', values: 0 1 2 3 4+0x36}
+      - {series: 'decant_events_total{site="b", event="lease-lapsed"}', values: 0 1 2 3+0x37}
+    promql_expr_test:
+      # The minute in which each began to fire. A rate is known from minute 1 on.
+      - expr: 41 - sum by (alertname, site, node) (count_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="DecantRequestsFail", site="a"}', value: 6}
+          - {labels: '{alertname="DecantBatchOpsFail", site="a"}', value: 6}
+          - {labels: '{alertname="DecantOverloaded", site="a"}', value: 6}
+          - {labels: '{alertname="DecantDiskFilling", site="a", node="at-76"}', value: 10}
+          - {labels: '{alertname="DecantDiskFilling", site="a", node="at-90"}', value: 10}
+          - {labels: '{alertname="DecantDiskFilling", site="a", node="at-91"}', value: 10}
+          - {labels: '{alertname="DecantDiskNearlyFull", site="a", node="at-91"}', value: 2}
+          - {labels: '{alertname="DecantNodeDown", site="a", node="n"}', value: 15}
+          - {labels: '{alertname="DecantNotReady", site="a"}', value: 5}
+          - {labels: '{alertname="DecantSiteSilent"}', value: 3}
+          - {labels: '{alertname="DecantSitesDisagree"}', value: 10}
+          - {labels: '{alertname="DecantMoveStuck", site="a"}', value: 31}
+          - {labels: '{alertname="DecantMoveWaits"}', value: 30}
+          - {labels: '{alertname="DecantLeasesLapse", site="a"}', value: 4}
+
+  - name: a row is corrupt
+    interval: 1m
+    input_series:
+      - {series: 'decant_events_total{site="a", event="corrupt-row"}', values: 0+0x9 1+0x10}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="DecantCorruptRow", site="a"}', value: 1}]

@@ -204,6 +204,16 @@ class ConsoleIT {
     }
 
     @Test
+    void theTokenIsKeptOnlyWhereItEndsWithTheTab() {
+        assertThat(browser.run("return JSON.stringify(sessionStorage)"))
+                .asString()
+                .contains(cluster.token());
+        assertThat(browser.run("return JSON.stringify(localStorage) + document.cookie + location.href"))
+                .asString()
+                .doesNotContain(cluster.token());
+    }
+
+    @Test
     void aWrongTokenSeesNothing() {
         browser.click("Sign out");
         browser.type("input[name=token]", "guess\n");

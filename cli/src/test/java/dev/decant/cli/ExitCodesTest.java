@@ -15,6 +15,8 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.decant.cli.terminal.ExitCode;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -136,6 +138,42 @@ class ExitCodesTest {
 
         assertThat(decant("doc import t " + input).exits(FAILED).err()).contains("line 2 ", "after 1 document");
         assertThat(batches).hasSize(2).allMatch(it -> it.contains("good") && !it.contains("later"));
+    }
+
+    @Test
+    void anImportAndAnExportNameTheTableThatTheyFoundAndFailOnceItIsGone() throws IOException {
+        Path input = Files.writeString(folder.resolve("in"), "{\"key\":\"k\",\"doc\":{}}");
+        Path output = folder.resolve("out");
+        answers("GET /v1/tables/t", "200 " + READY, "200 " + READY.replace("'1'", "'2'"));
+        answers("POST /v1/batch", RESERVED, "200 {'results':[{'status':404,'code':'table-not-found'}]}");
+        decant("doc import t " + input).exits(FAILED);
+
+        answers("GET /v1/tables/t", "200 " + READY, "200 " + READY.replace("'1'", "'2'"));
+        answers("GET /v1/tables/t/docs", "200 {'docs':[{'key':'a','doc':{}}],'cursor':'c'}", NO_TABLE);
+        decant("doc export t " + output).exits(REFUSED);
+
+        assertThat(batches).hasSize(2).allMatch(it -> it.contains("\"tableId\":\"1\""));
+        assertThat(calls).filteredOn(it -> it.contains("/docs")).isNotEmpty().allMatch(it -> it.contains("tableId=1"));
+        assertThat(output).doesNotExist();
+    }
+
+    @Test
+    void aFeedsChangeIsAcknowledgedOnlyOnceItIsPrinted() throws IOException {
+        String change =
+                "200 {'changes':[{'table':'t','tableId':'1','key':'changed','version':'1','doc':{}}],'ack':'a','caughtUp':false}";
+        String none = "200 {'changes':[],'ack':'a','caughtUp':%s}";
+        answers("GET /v1/feeds/f/changes", change, none.formatted(false), change, none.formatted(true));
+        answers("POST /v1/feeds/f/acks", "200 {'name':'f'}");
+        Writer closed = Writer.nullWriter();
+        closed.close();
+        String[] words = wordsOf("feed read f");
+
+        assertThat(Decant.commandLine(words).setOut(new PrintWriter(closed)).execute(words))
+                .isEqualTo(FAILED.code());
+        assertThat(calls).noneMatch(it -> it.contains("/acks"));
+
+        assertThat(Run.of(words).exits(OK).out()).contains("changed");
+        assertThat(calls).containsOnlyOnce("POST /v1/feeds/f/acks");
     }
 
     @Test
@@ -396,8 +434,12 @@ class ExitCodesTest {
     }
 
     private Run decant(String command) {
+        return Run.of(wordsOf(command));
+    }
+
+    private String[] wordsOf(String command) {
         String url = "http://127.0.0.1:" + server.getAddress().getPort();
-        return Run.of(Stream.concat(Stream.of(command.split(" ")), Stream.of("--url", url, "--token", "secret"))
-                .toArray(String[]::new));
+        return Stream.concat(Stream.of(command.split(" ")), Stream.of("--url", url, "--token", "secret"))
+                .toArray(String[]::new);
     }
 }

@@ -20,6 +20,19 @@ class ManualTest {
     private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]*)(?:#([^)]*))?\\)");
 
     @Test
+    void theRunbookCoversEveryAlert() throws IOException {
+        String alerts = Files.readString(ROOT.resolve("deploy/monitoring/alerts.yaml"));
+        List<String> names = Pattern.compile("- alert: (\\w+)")
+                .matcher(alerts)
+                .results()
+                .map(it -> "`" + it.group(1) + "`")
+                .toList();
+
+        assertThat(names).isNotEmpty();
+        assertThat(Files.readString(ROOT.resolve("docs/runbook.md"))).contains(names);
+    }
+
+    @Test
     void everyLinkLeadsToAFileAndAHeadingInTheArchive() throws IOException {
         List<Path> shipped = shipped();
         List<String> dead = new ArrayList<>();

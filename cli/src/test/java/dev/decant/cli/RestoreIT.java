@@ -5,11 +5,13 @@ import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.client.DecantClient;
 import dev.decant.client.Document;
 import dev.decant.client.Op;
+import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
@@ -95,6 +97,29 @@ class RestoreIT {
         keepProgressLines(1);
 
         assertThat(decant(RESTORE, folder).exits(OK).out()).contains("copied 1 document");
+    }
+
+    @Test
+    void aReadersBackupKeepsADocumentsExpiry() {
+        String reader = client.tokens()
+                .create("archivist", "reader", "", null)
+                .execute()
+                .token();
+        List<ClusterProcess> movers = cluster.processes(ClusterProcess.Role.MOVER);
+        // Movers delete what is due, so the backup has the document however long it takes.
+        movers.forEach(it -> cluster.pause(it.name()));
+        try {
+            decant("doc put r:saved brief {} --ttl 1s").exits(OK);
+            decant("backup %s --table r:saved --token " + reader, folder).exits(OK);
+        } finally {
+            movers.forEach(it -> cluster.resume(it.name()));
+        }
+
+        assertThat(decant(RESTORE, folder).exits(OK).out()).contains("copied 2 documents");
+        await().atMost(Duration.ofMinutes(3))
+                .untilAsserted(() -> assertThat(documentsOf("r:restored"))
+                        .extracting(Document::key)
+                        .containsExactly("k"));
     }
 
     @Test

@@ -70,6 +70,19 @@ class UsageTest {
     }
 
     @Test
+    void eachExitCodeKeepsItsNumber() {
+        assertThat(List.of(
+                        ExitCode.OK,
+                        ExitCode.FAILED,
+                        ExitCode.USAGE,
+                        ExitCode.REFUSED,
+                        ExitCode.STILL_RUNNING,
+                        ExitCode.UNREACHABLE))
+                .map(ExitCode::code)
+                .containsExactly(0, 1, 2, 3, 4, 5);
+    }
+
+    @Test
     void silenceHasItsOwnExitCodeAndIsJsonToo() {
         Run run = Run.of("status", "--url", "http://127.0.0.1:1", "--token", "t", "--json");
 

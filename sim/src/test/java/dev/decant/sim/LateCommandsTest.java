@@ -10,6 +10,7 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableCommands;
 import dev.decant.operations.tables.TableRequest;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.sim.store.CallOutcome;
 import java.time.Duration;
@@ -40,6 +41,21 @@ class LateCommandsTest {
         world.runFor(Duration.ofSeconds(2));
         ask(server -> server.tables().create("t", "hot", 1, 1, Optional.of("first"), "test"));
         world.runFor(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aMoveIsNotShownAsPromotedEverywhereWhileASiteUsesTheOldCopy() {
+        String id = move(2);
+        world.runFor(Duration.ofMinutes(1));
+        world.backend().cutOff(1, true, true);
+        ask(server -> server.moves().promote("t", id));
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(status(id).step()).isEqualTo(Step.PROMOTED);
+        assertThat(status(id).promotedEverywhere()).isFalse();
+
+        world.backend().heal();
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(status(id).promotedEverywhere()).isTrue();
     }
 
     @Test

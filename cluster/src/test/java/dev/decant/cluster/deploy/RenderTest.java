@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +38,7 @@ class RenderTest {
                 servers: {hosts: [10.0.1.1]}
                 movers: {hosts: [10.0.1.1]}
             """;
+    private static final String NODE = "out/hosts/10.0.0.3/home-main-3";
     private static final String ID = "0123456789012345";
 
     @TempDir
@@ -63,12 +66,31 @@ class RenderTest {
     void aHostsNameIsInItsCertificate() throws Exception {
         render(TOPOLOGY.replace("10.0.0.", "db"));
 
-        String identity = Files.readString(dir.resolve("out/hosts/db3/home-main-3/identity.pem"));
-        var certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
-                .generateCertificate(
-                        new ByteArrayInputStream(identity.substring(identity.indexOf("-----BEGIN CERTIFICATE"))
-                                .getBytes(StandardCharsets.US_ASCII)));
+        X509Certificate certificate = certificateIn("out/hosts/db3/home-main-3/identity.pem");
         assertThat(certificate.getSubjectAlternativeNames()).containsExactly(List.of(2, "db3"));
+    }
+
+    @Test
+    void eachRenderIssuesCertificatesOf825DaysFromOneAuthorityOfTenYears() throws Exception {
+        render(TOPOLOGY);
+        X509Certificate first = certificateIn(NODE + "/identity.pem");
+        X509Certificate authority = certificateIn("out/secrets/ca.pem");
+        render(TOPOLOGY);
+        X509Certificate second = certificateIn(NODE + "/identity.pem");
+
+        second.verify(authority.getPublicKey());
+        assertThat(second).isNotEqualTo(first);
+        assertThat(daysLeftOf(second)).isBetween(823L, 825L);
+        assertThat(daysLeftOf(authority)).isBetween(3648L, 3653L);
+    }
+
+    @Test
+    void onlyPlaintextTakesTlsAway() throws IOException {
+        render(TOPOLOGY + "plaintext: true");
+        assertThat(dir.resolve(NODE + "/node.json")).content().doesNotContain("identity.pem");
+
+        render(TOPOLOGY);
+        assertThat(dir.resolve(NODE + "/node.json")).content().contains("identity.pem");
     }
 
     @Test
@@ -124,6 +146,18 @@ class RenderTest {
     }
 
     /** Gives its advice. */
+    private X509Certificate certificateIn(String file) throws Exception {
+        String text = Files.readString(dir.resolve(file));
+        return (X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(
+                        text.substring(text.indexOf("-----BEGIN CERTIFICATE")).getBytes(StandardCharsets.US_ASCII)));
+    }
+
+    private static long daysLeftOf(X509Certificate certificate) {
+        return Duration.between(Instant.now(), certificate.getNotAfter().toInstant())
+                .toDays();
+    }
+
     private List<String> render(String topology) throws IOException {
         Path file = Files.writeString(dir.resolve("trial.yaml"), topology);
         DeploymentWriter writer = new DeploymentWriter(TopologyFile.read(file), dir.resolve("out"));

@@ -204,6 +204,21 @@ abstract class AccessCases {
     }
 
     @Test
+    void aTokenLastsAYearAtMostAndCannotBeChanged() {
+        String wanted = "{'name':'yearly','role':'reader','expiresIn':'%s'}";
+        api.post("/v1/tokens", wanted.formatted("367d")).expect(400);
+        String path = "/v1/tokens/"
+                + api.post("/v1/tokens", wanted.formatted("366d"))
+                        .expect(201)
+                        .get("id")
+                        .asText();
+
+        for (String method : List.of("PUT", "PATCH", "POST")) {
+            api.send(method, path, "{\"role\":\"operator\"}".getBytes(UTF_8)).expect(405, "method-not-allowed");
+        }
+    }
+
+    @Test
     void aRevokedTokenStopsInEverySiteAndNoSecretIsOnRecord() {
         JsonNode issued =
                 api.post("/v1/tokens", "{'name':'leaked','role':'reader'}").expect(201);

@@ -10,6 +10,7 @@ import dev.decant.lab.load.ReviewDocuments;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -90,6 +91,110 @@ abstract class DocumentCases {
                 .extracting(it -> it.get("status") + " " + it.get("code").asText())
                 .containsOnly("400 invalid-op");
         assertThat(Sites.scan(api, table)).isEmpty();
+    }
+
+    @Test
+    void whatTakesEffectEachTimeRefusesAnIdempotencyKey() {
+        List<String> names = List.of(
+                "issueToken",
+                "startRepair",
+                "pauseMove",
+                "resumeMove",
+                "pauseBatch",
+                "resumeBatch",
+                "holdBackground",
+                "setBackground",
+                "addPlacement",
+                "removePlacement");
+
+        assertThat(api.reference().operations())
+                .filteredOn(
+                        call -> names.contains(call.details().get("operationId").asText()))
+                .hasSameSizeAs(names)
+                .allSatisfy(
+                        call -> api.send(call.method(), call.pathWith("nothing"), new byte[0], "Idempotency-Key", "1")
+                                .expect(400, "unsupported-header"));
+    }
+
+    @Test
+    void everyGetAnswersAHeadAndEveryAnswerSaysWhereItCameFrom() {
+        assertThat(api.reference().operations())
+                .filteredOn(call -> call.method().equals("GET"))
+                .isNotEmpty()
+                .allSatisfy(call -> {
+                    Api.Answer got = api.get(call.pathWith("nothing"));
+                    Api.Answer head = api.send("HEAD", call.pathWith("nothing"), new byte[0]);
+
+                    assertThat(head.status()).isEqualTo(got.status());
+                    for (Api.Answer answer : List.of(got, head)) {
+                        assertThat(answer.header("Date")).endsWith("GMT");
+                        assertThat(answer.header("Decant-Site"))
+                                .isEqualTo(sites.cluster().sites().get(0));
+                        assertThat(answer.header("X-Request-Id")).isNotEmpty();
+                        assertThat(answer.header("Cache-Control"))
+                                .as(call.pattern())
+                                .isEqualTo("no-store");
+                    }
+                });
+        api.get("/v1/nothing").expect(404, "unknown-path");
+        api.delete("/v1/status").expect(405, "method-not-allowed");
+    }
+
+    @Test
+    void anOpGetsWhatItsSingleCallDoes() {
+        record Step(String op, String query, List<String> headers, String fields, String doc, String answer) {}
+        String table = sites.create("alike", 2);
+        String never = "1".repeat(32);
+        List<String> none = List.of();
+        List<String> ifThere = List.of("If-Match", "*");
+        List<String> ifAbsent = List.of("If-None-Match", "*");
+        List<String> ifOther = List.of("If-Match", '"' + never + '"');
+
+        for (Step step : List.of(
+                new Step("get", "", none, "", "", "404document-not-found"),
+                new Step("patch", "", none, "", "{}", "404document-not-found"),
+                new Step("put", "", ifThere, ",'ifMatch':'*'", "{}", "412condition-failed"),
+                new Step("put", "", none, "", "[]", "400invalid-document"),
+                new Step("put", "", none, "", ofBytes(MIB + 1), "413document-too-large"),
+                new Step("put", "?ttl=0s", none, ",'ttl':'0s'", "{}", "400invalid-ttl"),
+                new Step("put", "?ttl=1h", ifAbsent, ",'ttl':'1h','ifNoneMatch':'*'", "{}", "200"),
+                new Step("put", "", ifAbsent, ",'ifNoneMatch':'*'", "{}", "412condition-failed"),
+                new Step("get", "?atLeast=" + never, none, ",'atLeast':'" + never + "'", "", "503not-yet"),
+                new Step("patch", "", ifOther, ",'ifMatch':'" + never + "'", "{}", "412condition-failed"),
+                new Step("patch", "", ifThere, ",'ifMatch':'*'", "{}", "200"),
+                new Step("get", "", none, "", "", "200"),
+                new Step("delete", "", ifThere, ",'ifMatch':'*'", "", "200"),
+                new Step("delete", "", ifThere, ",'ifMatch':'*'", "", "412condition-failed"),
+                new Step("delete", "", none, "", "", "200"))) {
+            Api.Answer single = api.send(
+                    step.op().toUpperCase(Locale.ROOT),
+                    doc(table, "single") + step.query(),
+                    step.doc().replace('\'', '"').getBytes(UTF_8),
+                    step.headers().toArray(String[]::new));
+            JsonNode result = api.batch(List.of(
+                            op(step.op(), table, "op", (step.doc().isEmpty() ? "null" : step.doc()) + step.fields())))
+                    .get(0);
+
+            assertThat(List.of(
+                            single.status() + single.json().path("code").asText(),
+                            result.get("status") + result.path("code").asText()))
+                    .as(step.op() + step.fields())
+                    .containsOnly(step.answer());
+        }
+    }
+
+    @Test
+    void everyServerTakesAKeyWhateverItHints() {
+        String path = doc(sites.create("hinted", 4), "k");
+        for (Api server : sites.all()) {
+            Api.Answer put = server.send("PUT", path, "{}".getBytes(UTF_8), "Decant-Beside", "?");
+            String version = put.expect(200).get("version").asText();
+
+            assertThat(put.header("Decant-Beside")).isNotEmpty();
+            sites.all()
+                    .forEach(other -> Sites.await(
+                            () -> other.get(path + "?atLeast=" + version).status(), it -> it == 200));
+        }
     }
 
     @Test

@@ -70,6 +70,11 @@ abstract class MoveCases {
         sites.last().post(Sites.pathOf(move) + "/promote", "").expect(202);
         JsonNode purged = sites.awaitState(move, "purged");
         assertThat(purged.get("promotedEverywhere").asBoolean()).isTrue();
+        for (String field : List.of("undoable", "cancellable")) {
+            assertThat(List.of(held, purged))
+                    .extracting(it -> it.get(field).asBoolean())
+                    .containsExactly(true, false);
+        }
         assertThat(purged.get("timeline").findValuesAsText("step"))
                 .contains("created", "mirroring", "copied", "promoted", "expired", "dropped", "purged");
         assertThat(api.get("/v1/tables/held").json().get("storages")).containsExactly(move.get("to"));
@@ -227,6 +232,29 @@ abstract class MoveCases {
                 .containsExactly(id);
         assertThat(Sites.versionsOf(api.all(path + "/docs?limit=7&deleted=true&tableId=" + id, "docs")))
                 .isEqualTo(first);
+    }
+
+    @Test
+    void aDeletionsKeyKeepsItsFirstAnswer() {
+        String path = "/v1/tables/deleted-once";
+        api.send("DELETE", path, new byte[0], "Idempotency-Key", "early").expect(404, "table-not-found");
+        sites.create("deleted-once", 1);
+        api.send("DELETE", path + "?retain=0s", new byte[0], "Idempotency-Key", "one")
+                .expect(202);
+        sites.all().forEach(server -> await(() -> server.get(path).status(), it -> it == 404));
+        sites.create("deleted-once", 1);
+        String id = api.get(path).json().get("id").asText();
+
+        for (Api server : List.of(api, sites.last())) {
+            server.send("DELETE", path, new byte[0], "Idempotency-Key", "early").expect(404, "table-not-found");
+            server.send("DELETE", path + "?retain=0s", new byte[0], "Idempotency-Key", "\"one\"")
+                    .expect(202);
+            for (String other : List.of("?retain=1h", "?retain=0s&id=" + id)) {
+                server.send("DELETE", path + other, new byte[0], "Idempotency-Key", "one")
+                        .expect(409, "idempotency-key-reused");
+            }
+            assertThat(server.get(path).expect(200).get("id").asText()).isEqualTo(id);
+        }
     }
 
     @Test

@@ -50,6 +50,9 @@ final class OpenApi {
 
     void check(Api.Answer answer) {
         HttpRequest request = answer.response().request();
+        if (request.method().equals("HEAD")) {
+            return; // It has no body to judge.
+        }
         if (answer.status() >= 400) {
             check(answer, file.at("/components/responses/Problem"));
             return;

@@ -195,6 +195,31 @@ abstract class OperationCases {
     }
 
     @Test
+    void theLogHasOperatorsCallsAndMovesAsJsonAndNoCallOnADocument() {
+        String table = sites.create("logged", 1);
+        String put = api.put(doc(table, "k"), "{}").header("X-Request-Id");
+        Api.Answer order = api.post("/v1/tables/logged/moves", "{'shards':2,'retain':'0s'}");
+        JsonNode move = sites.awaitState(order.expect(202), "purged");
+
+        assertThat(linesAbout('"' + order.header("X-Request-Id") + '"'))
+                .anyMatch(it -> it.toString().contains("/v1/tables/logged/moves"));
+        assertThat(linesAbout("\"move\":" + move.get("id")))
+                .allMatch(it -> it.path("table").asText().equals(table));
+        assertThat(sites.linesWith('"' + put + '"')).isZero();
+    }
+
+    /** Waits for the first. A line that is still being written is left out. */
+    private List<JsonNode> linesAbout(String text) {
+        return await(
+                () -> cluster.processes().stream()
+                        .flatMap(it -> sites.logOf(it).stream())
+                        .filter(it -> it.contains(text) && it.endsWith("}"))
+                        .map(Api::parse)
+                        .toList(),
+                lines -> !lines.isEmpty());
+    }
+
+    @Test
     void statusShowsEverySiteAndItsDisks() {
         JsonNode status = await(
                 () -> api.get("/v1/status").expect(200),

@@ -216,6 +216,23 @@ class TokensTest {
     }
 
     @Test
+    void only4096AreValidAtOnce() {
+        MetadataRow line = world.await(ports.metadata().read(PARTITION, "", 1)).get(0);
+        world.await(ports.metadata()
+                .write(
+                        PARTITION,
+                        IntStream.range(0, 4094)
+                                .mapToObj(i ->
+                                        new MetadataRow("ffffffff%08x".formatted(i) + "0".repeat(48), 1, line.value()))
+                                .toList()));
+        Tokens.Issued last = issue();
+
+        assertThatThrownBy(this::issue).hasMessageContaining("4096 valid ones");
+        world.await(one.revoke(last.token().id()));
+        assertThat(world.await(two.check(issue().secret()))).isPresent();
+    }
+
+    @Test
     void revokedTokensMakeRoomAndStayRevoked() {
         MetadataRow asIssued =
                 world.await(ports.metadata().read(PARTITION, "", 1)).get(0);

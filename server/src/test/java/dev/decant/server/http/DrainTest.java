@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.os.SynFilter;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.server.access.Role;
 import dev.decant.server.access.Tokens;
 import dev.decant.server.monitoring.RequestMetrics;
 import dev.decant.wire.process.NettyLoop;
@@ -58,6 +59,8 @@ class DrainTest {
     private final HttpListener listener = new HttpListener(
             new Routes(List.of(
                     routes -> routes.getWithoutToken("/page", call -> completedFuture(Reply.json(200, "page"))),
+                    routes -> routes.put("/body", Role.WRITER, call -> completedFuture(Reply.json(200, "body")))
+                            .withBodyUpTo(2, "too-much"),
                     routes -> routes.getWithoutToken("/slow", call -> {
                         slowHasBegun.complete(null);
                         return slowAnswer;
@@ -105,6 +108,31 @@ class DrainTest {
         runUntil(drained);
 
         assertAllAreAnswered();
+    }
+
+    @Test
+    void newConnectionsAreServedUntilTheNoticeIsOver() throws Exception {
+        CompletableFuture<Void> drained = betweenPolls(() -> listener.drain(Duration.ofSeconds(30)));
+
+        lookFor(Duration.ofSeconds(20), drained);
+        assertThat(pooled().send(REQUEST).receive().status()).isEqualTo(200);
+        lookFor(Duration.ofSeconds(40), drained);
+        assertThat(drained).isDone();
+    }
+
+    @Test
+    void aBodyHasAMinuteToArrive() throws Exception {
+        String head =
+                "PUT /body HTTP/1.1\r\nAuthorization: Bearer secret\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+        RawClient slow = pooled().send(head);
+        RawClient tooSlow = pooled().send(head);
+        assertThat(slow.receiveHead().status()).isEqualTo(100);
+        assertThat(tooSlow.receiveHead().status()).isEqualTo(100);
+
+        lookFor(Duration.ofSeconds(55), new CompletableFuture<>());
+        assertThat(slow.send("{}").receive().status()).isEqualTo(200);
+        lookFor(Duration.ofSeconds(15), new CompletableFuture<>());
+        assertThat(tooSlow.receive().status()).isEqualTo(408);
     }
 
     @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Amendments;
@@ -17,11 +19,14 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.sim.store.Call;
 import dev.decant.sim.store.CallOutcome;
+import dev.decant.sim.store.FaultRates;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +71,41 @@ class MoverChoresTest {
                         .page()
                         .rows())
                 .isEmpty();
+    }
+
+    @Test
+    void withoutWakeupsEachStepTakesAtMostAQuarterOfALeaseLonger() {
+        List<Duration> rung = stepsOfAMove(0);
+        List<Duration> unrung = stepsOfAMove(1);
+
+        // A quarter is 2.5 s, and a step is seen up to half a second and one read late.
+        assertThat(unrung).zipSatisfy(rung, (slow, usual) -> assertThat(slow).isLessThan(usual.plusMillis(3100)));
+    }
+
+    private static List<Duration> stepsOfAMove(double lostRings) {
+        StoreWorld quiet = new StoreWorld(1, "east");
+        quiet.create("t", "hot", 1);
+        FaultRates none = FaultRates.NONE;
+        quiet.world()
+                .backend()
+                .setFaultRates(
+                        new FaultRates(0, none.stall(), 0, none.lateness(), 0, none.longestPause(), 0, lostRings));
+        MoveStatus move = quiet.move("t", "cold", 1);
+        return Stream.of(
+                        Step.CREATED,
+                        Step.MIRRORING,
+                        Step.COPIED,
+                        Step.CONSISTENT,
+                        Step.PROMOTED,
+                        Step.EXPIRED,
+                        Step.DROPPED,
+                        Step.PURGED)
+                .map(step -> {
+                    long began = quiet.world().timeline().now();
+                    quiet.await(move, step);
+                    return Duration.ofNanos(quiet.world().timeline().now() - began);
+                })
+                .toList();
     }
 
     @Test

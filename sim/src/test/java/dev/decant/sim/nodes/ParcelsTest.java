@@ -55,6 +55,20 @@ class ParcelsTest {
     }
 
     @Test
+    void rowsGoFromNodeToNodeWithinEachSite() {
+        List<String> trips = new ArrayList<>();
+        store.world().nodes().network().intercept(it -> {
+            if (it.call().body() instanceof TransferCalls.Part || it.call().body() instanceof TransferCalls.Load) {
+                trips.add(it.caller() + " " + it.address());
+            }
+            return false;
+        });
+        store.await(store.move("t", "cold", 1), Step.PURGED);
+
+        assertThat(trips).map(it -> it.replaceAll("\\d", "")).containsOnly("east-hot east-cold", "west-hot west-cold");
+    }
+
+    @Test
     void writesDuringTheFillAreAllInTheTarget() {
         MoveStatus move = store.move("t", "cold", 1);
         IntStream.range(0, 100).forEach(it -> store.put(it % 2 == 0 ? "east" : "west", "t", "k" + 3 * it, "" + 3 * it));
