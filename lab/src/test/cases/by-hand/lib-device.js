@@ -1,4 +1,4 @@
-// A disk with a volatile cache, which can tear writes, fail them, or leave reads unanswered. Not a case itself. Needs root and /dev/fuse.
+// A disk with a volatile cache, which can tear writes, fail them, take 40 ms for each request, or leave reads unanswered. Not a case itself. Needs root and /dev/fuse.
 // It is one file, served through FUSE by a process of its own. Sectors of 512 bytes are written whole, and in any order until a flush has ended.
 'use strict';
 const fs = require('node:fs'), {fork, execFileSync} = require('node:child_process');
@@ -48,7 +48,7 @@ function serve(image, at) {
   const next = () => fs.read(kernel, request, 0, request.length, null, (error, bytes) => {
     if (error?.code === 'ENODEV') process.exit(0);
     if (!error) handle(Buffer.from(request.subarray(0, bytes)));
-    next();
+    if (mode === 'slow') setTimeout(next, 40); else next();
   });
   next();
   process.on('message', to => { mode = to; held.splice(0).forEach(handle); });

@@ -20,14 +20,24 @@ import dev.decant.store.transfer.TransferCalls.Receivers;
 import dev.decant.store.transfer.TransferCalls.Send;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 
 /** The chunks of a fill's two passes. One replica of the source loads a range, and another verifies it. */
 public final class FillChunks {
+    private static final int MOST_CUTS = 4096;
+
+    private record Prefix(String label, String from, String to, long hash) {
+        Prefix(RangePass pass, long hash) {
+            this(pass.label(), pass.from().id(), pass.to().id(), hash);
+        }
+    }
+
     private final Replicas replicas;
     private final Settings settings;
 
@@ -36,6 +46,9 @@ public final class FillChunks {
 
     /** By the group that they go to. Its nodes keep each piece in memory until their budget lets them store it. */
     private final Map<Long, ConcurrencyLimiter> largeLoads = new HashMap<>();
+
+    /** How far passes have got within a hash, which has all ordered keys of one prefix. Checkpoints go by whole hashes. */
+    private final Map<Prefix, Key> cuts = new LinkedHashMap<>();
 
     public FillChunks(Replicas replicas, Settings settings) {
         this.replicas = replicas;
@@ -82,9 +95,12 @@ public final class FillChunks {
         Shard from = Shard.of(pass.from(), rest.from());
         Shard to = Shard.of(pass.to(), rest.from());
         HashRange range = rest.within(from.range()).within(to.range());
+        Prefix first = new Prefix(pass, range.from());
+        Key start = cuts.getOrDefault(first, Key.first(range.from()));
+        long chunk = chunkOf(pass, range, start);
         Optional<WorkPriority> pace = Optional.of(loads ? priority : priority.onceBegun());
         // Two replicas share a large load, as it is the dearest part of a move. The third verifies.
-        int loader = reach > settings.limits().firstChunkBytes() && chunkOf(pass, range) % 2 == 0 ? 2 : 0;
+        int loader = reach > settings.limits().firstChunkBytes() && chunk % 2 == 0 ? 2 : 0;
         int turn = Math.floorMod(pass.to().id().hashCode(), Group.FULL_SEATS)
                 + pass.to().runOf(rest.from())
                 + (loads ? loader : 1);
@@ -107,14 +123,31 @@ public final class FillChunks {
                                 true,
                                 pace,
                                 sieves.of(from),
-                                chunkOf(pass, range)))
+                                chunk,
+                                Optional.of(start)))
                 .thenCompose(send -> order(send, turn, sieves.termsOf(from)))
-                .thenApply(sent -> new Chunk(sent.end(), sent.rows(), sent.bytes()));
+                .thenApply(sent -> {
+                    cuts.remove(first);
+                    // A pass that is resumed repeats its first chunk.
+                    sent.cut()
+                            .ifPresent(cut -> cuts.merge(
+                                    new Prefix(pass, cut.hash()), cut, BinaryOperator.maxBy(Key::compareTo)));
+                    if (cuts.size() > MOST_CUTS) {
+                        cuts.remove(cuts.keySet().iterator().next());
+                    }
+                    return new Chunk(sent.end(), sent.rows(), sent.bytes());
+                });
     }
 
-    private long chunkOf(RangePass pass, HashRange range) {
+    private long chunkOf(RangePass pass, HashRange range, Key start) {
         String name = String.join(
-                "/", pass.label(), replicas.site(), pass.from().id(), pass.to().id(), range.from() + "-" + range.to());
+                "/",
+                pass.label(),
+                replicas.site(),
+                pass.from().id(),
+                pass.to().id(),
+                range.from() + "-" + range.to(),
+                start.text());
         return Key.digest(name.getBytes(UTF_8));
     }
 

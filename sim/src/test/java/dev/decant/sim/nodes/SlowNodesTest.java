@@ -17,6 +17,7 @@ import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class SlowNodesTest {
     private record Narrow(int lanes, int movesAtOnce, int batchQueue) implements Limits {}
+
+    private record Impatient(Duration replaceAfter) implements Limits {}
 
     @Test
     void aSlowNodeHasAReportUntilItFallsSilent() {
@@ -59,6 +62,38 @@ class SlowNodesTest {
         slow.machine().pause(ofMinutes(10).toNanos());
         world.runFor(ofSeconds(55));
         assertThat(look.get()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatStaysSlowIsRelievedOfItsReplicasAndFailsNoRequest() {
+        StoreWorld store = new StoreWorld(
+                1,
+                new SimulatedStore.Shape(
+                        Map.of("catalog", 1, "hot", 4, "cold", 1), ofSeconds(10), StoreLimits.STANDARD),
+                new Impatient(ofMinutes(1)),
+                "east");
+        World world = store.world();
+        store.create("t", "hot", 16);
+        SimulatedNode slow = store.node("east-hot1");
+        world.nodes().network().intercept(call -> {
+            if (call.address().equals("east-hot1")) {
+                call.holdAnswer(send -> world.timeline().after(ofSeconds(20).toNanos(), send));
+            }
+            return false;
+        });
+        for (int second = 0; second < 240; second++) {
+            store.put("east", "t", "k" + second, "v" + second);
+            assertThat(store.get("east", "t", "k" + second / 2)).contains("v" + second / 2);
+            world.runFor(ofSeconds(1));
+        }
+        assertThat(slow.node().report().replicas()).isEmpty();
+
+        world.nodes().network().intercept(call -> false);
+        world.runFor(ofMinutes(4));
+        assertThat(slow.node().report().replicas())
+                .as("it takes its share again")
+                .isNotEmpty();
+        store.end();
     }
 
     /** The stuck moves come first, and are enough to fill the lanes of chunks, the mover's admission and the batch's queue. */

@@ -57,13 +57,14 @@ final class PieceSender {
 
     CompletableFuture<Outcome> send(Send send, BooleanSupplier wanted) {
         Outcome[] sent = {new Outcome(0, send.range().from(), 0, 0)};
-        KeySpan[] rest = {KeySpan.of(send.range())};
+        KeySpan all = KeySpan.of(send.range());
+        KeySpan[] rest = {send.start().map(all::beyond).orElse(all)};
         return (send.forQuorum() ? bench.coverQuorum(send.from(), send.pace(), wanted) : Async.done())
                 .thenCompose(covered -> Async.repeatWhile(
-                        // A mover's checkpoint is a hash, so it never stops within one.
                         () -> !rest[0].isEmpty()
                                 && (sent[0].bytes() <= send.bytes() * 3 / 4
-                                        || !rest[0].from().isFirst()),
+                                        || (send.start().isEmpty()
+                                                && !rest[0].from().isFirst())),
                         () -> sendPiece(send, rest[0], wanted).thenAccept(piece -> {
                             sent[0] = sent[0].then(piece.size);
                             rest[0] = rest[0].beyond(piece.span.to());
@@ -235,7 +236,14 @@ final class PieceSender {
                     rowsAndBytes[1] += row.bytes();
                     visitor.accept(row);
                 });
-        return new Extent(rest.before(end), new Outcome(0, end.hash(), rowsAndBytes[0], rowsAndBytes[1]));
+        return new Extent(
+                rest.before(end),
+                new Outcome(
+                        0,
+                        end.hash(),
+                        rowsAndBytes[0],
+                        rowsAndBytes[1],
+                        Optional.of(end).filter(it -> !it.isFirst())));
     }
 
     /** Within one run rows only grow, so those of now will do for those that the digests were made of. The caller keeps the pace. */

@@ -60,7 +60,8 @@ record ShardCopy(Workbench bench, Holder from, Optional<WorkPriority> pace, Bool
                 !from.site().equals(bench.site()),
                 pace,
                 Optional.empty(),
-                0);
+                0,
+                Optional.empty());
         return bench.errands().run(from, TransferCalls.SEND, send, wanted).thenAccept(sent -> {});
     }
 }

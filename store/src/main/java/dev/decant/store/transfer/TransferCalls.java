@@ -91,16 +91,22 @@ public final class TransferCalls {
     /**
      * @param ticket what to {@link #AWAIT}, or 0 if the work is done
      * @param end the hash up to which a {@link Send} got
+     * @param cut how far it got within that hash
      */
     public record Outcome(
             @Tag(1) long ticket,
             @Tag(2) long end,
             @Tag(3) long rows,
-            @Tag(4) long bytes) {
+            @Tag(4) long bytes,
+            @Tag(90) Optional<Key> cut) {
         public static final Outcome DONE = new Outcome(0, 0, 0, 0);
 
+        public Outcome(long ticket, long end, long rows, long bytes) {
+            this(ticket, end, rows, bytes, Optional.empty());
+        }
+
         public Outcome then(Outcome later) {
-            return new Outcome(0, later.end, rows + later.rows, bytes + later.bytes);
+            return new Outcome(0, later.end, rows + later.rows, bytes + later.bytes, later.cut);
         }
     }
 
@@ -128,6 +134,7 @@ public final class TransferCalls {
      * @param forQuorum whether the sender must first have all that its site's quorum has
      * @param pace absent for a join
      * @param chunk the same for every try of one chunk of one pass, or 0
+     * @param start a cut within the range's first hash. Only a caller that gives one is told of a {@link Outcome#cut}
      */
     public record Send(
             @Tag(1) Shard from,
@@ -138,7 +145,8 @@ public final class TransferCalls {
             @Tag(6) boolean forQuorum,
             @Tag(7) Optional<WorkPriority> pace,
             @Tag(30) Optional<Sieve> sieve,
-            @Tag(70) long chunk) {}
+            @Tag(70) long chunk,
+            @Tag(90) Optional<Key> start) {}
 
     /** @param logsAll the receivers also log the rows that no log of the sender has */
     public record Baseline(@Tag(1) LogVector vector, @Tag(2) boolean logsAll) {
