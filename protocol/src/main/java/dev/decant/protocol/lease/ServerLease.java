@@ -79,10 +79,16 @@ public final class ServerLease {
         heartbeats.hurry();
     }
 
-    /** Movers wake a server when they need it. Reading first lets this very heartbeat tell them what they wait for. */
+    /**
+     * Movers wake a server when they need it. Reading first lets this very heartbeat tell them what they wait for. But a renewal that is due
+     * goes before that: in a burst of moves the server is always woken, and its calls are slowest.
+     */
     private CompletableFuture<Void> round() {
+        if (isRenewalDue()) {
+            return renew();
+        }
         if (!woken) {
-            return isRenewalDue() ? renew() : Async.done();
+            return Async.done();
         }
         woken = false;
         return applyInvalidations().thenCompose(foundAny -> {
@@ -103,7 +109,7 @@ public final class ServerLease {
         OptionalLong epoch = ports.metadata().siteEpoch();
         return beat().thenCompose(written -> applyInvalidations()).thenAccept(foundAny -> {
             extend(noted, epoch);
-            if (foundAny) {
+            if (foundAny || woken) {
                 wake();
             }
         });

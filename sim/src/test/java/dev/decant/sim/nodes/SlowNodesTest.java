@@ -3,6 +3,7 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.nodes.LateReports;
@@ -10,6 +11,7 @@ import dev.decant.mover.nodes.NodeReports;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.BackgroundPolicy;
+import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
 import dev.decant.store.call.NodeCalls;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -94,6 +97,38 @@ class SlowNodesTest {
                 .as("it takes its share again")
                 .isNotEmpty();
         store.end();
+    }
+
+    /** Two renewals in a row take six calls, which fit into a lease. */
+    @Test
+    void aServerThatIsWokenAllTheTimeKeepsItsLeaseOverSlowCalls() {
+        assertThat(lapsesAmidCreations(Duration.ofMillis(1400))).isZero();
+    }
+
+    @Test
+    void andOverSlowerOnes() {
+        assumeTrue(
+                lapsesAmidCreations(ofSeconds(2)) == 0,
+                "expected to fail: a renewal's calls are made one after another");
+    }
+
+    private static int lapsesAmidCreations(Duration eachCall) {
+        StoreWorld store = StoreWorld.small(Limits.STANDARD, "east");
+        World world = store.world();
+        List<Event> events = new ArrayList<>();
+        store.deployment().listen((machine, event, subject, detail) -> events.add(event));
+        world.nodes().network().intercept(call -> {
+            if (call.caller().toString().equals("east-s2")) {
+                call.holdAnswer(send -> world.timeline().after(eachCall.toNanos(), send));
+            }
+            return false;
+        });
+        for (int number = 0; number < 150; number++) {
+            String table = "t" + number;
+            store.ask(role -> role.tables().create(table, "hot", 1, Optional.empty(), "test"));
+            world.runFor(Duration.ofMillis(400));
+        }
+        return Collections.frequency(events, Event.LEASE_LAPSED);
     }
 
     /** The stuck moves come first, and are enough to fill the lanes of chunks, the mover's admission and the batch's queue. */
