@@ -8,6 +8,8 @@
 | An added site, at 30 s | The calls that give its nodes the charter had 5 s | They are patient |
 | The copy of a lost shard from another site, at two minutes | It is a chain of calls between changing nodes, which begins again when one fails. Each node's first call failed, and by the next try that measurement was too old | A long round trip is measured again until it is short. It also stands for the other nodes of its ring |
 
+On other timings a repair at ten minutes said `failed`, as one try had outlasted its patience. That now grows by 32 of the measured round trips.
+
 A fence takes effect once each node has been told, or a lease has passed since the catalog had it. So a node that has looked in every lease has missed none, and needs the other sites only for those from before.
 
 **Cost.** During a lag each mover and node keeps a probe under way to each far node that it has called. With messages that take once to twice the lag, a site was back after 10 to 14 lags, a lost shard after 53 to 66, and a new site active after 79.

@@ -18,3 +18,5 @@ No disk was called failed, and all 1,000 tables had moved 65 and 20 s after the 
 **Clients are slow for 10 s after a cut** (K51, [2301](2301-a-backlog-gives-way.md)). Not played. That entry has medians of under 400 ms on one shared core, which breaks no promise.
 
 **Amended rows are merged on a node's loop.** They still are. Two rows of 3.8 MB, about the largest, took 22 to 265 ms of CPU. A sync takes only one such change of each kind, so other calls get their turn between them.
+
+**A lead.** On one commit `WideTest` failed, as 1 of 82 moves read its table 3.7 times. A mover had just started again, and ran that table's passes beside the one that had stood in for it. `SentChunks` shares only finished chunks. On a later commit the run passed, and nothing was changed for it.

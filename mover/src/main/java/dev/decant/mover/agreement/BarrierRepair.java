@@ -17,6 +17,7 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Group;
 import dev.decant.store.transfer.Barriers;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,9 @@ import java.util.stream.Stream;
  * no mover but this one. Only those groups count, since the ring of another may be gone for good.
  */
 public final class BarrierRepair {
+    /** In a lag a single try takes several round trips, which may be more than all of the usual patience. */
+    private static final int TRIPS_OF_PATIENCE = 32;
+
     private record Barrier(long group, String from, String to) {}
 
     private final Ports ports;
@@ -77,8 +81,9 @@ public final class BarrierRepair {
                 .sum();
         advancedAt = now > advances ? ports.loop().nanos() : advancedAt;
         advances = now;
-        if (ports.loop().nanos() - advancedAt
-                > settings.limits().repairPatience().toNanos()) {
+        Duration lag = barriers.longestLag();
+        Duration patience = settings.limits().repairPatience().plus(lag.multipliedBy(TRIPS_OF_PATIENCE));
+        if (ports.loop().nanos() - advancedAt > patience.toNanos()) {
             state = State.FAILED;
         }
         return Async.sleep(ports.loop(), settings.limits().lately());

@@ -90,8 +90,6 @@ class LastingLagTest {
     @ValueSource(ints = {30, 120, 600})
     void aSiteIsAdded(int seconds) {
         World world = new World(1, List.of("east", "west"), SimulatedStore.Shape.of(1, StoreLimits.STANDARD));
-        if (Integer.getInteger("trace", 0) > 0)
-            world.trace().tell(System.out::println, Integer.getInteger("trace", 0) > 1); // DBG
         world.nodes().leaveOutLastSite();
         world.found();
         store = new StoreWorld(world, Limits.STANDARD);
@@ -146,7 +144,5 @@ class LastingLagTest {
             assertThat(lags).as("lags that have passed").isLessThan(most);
             store.world().runFor(lag);
         }
-        System.out.println("DBG " + lag + " " + store.world().timeline().now() / lag.toNanos() + " "
-                + new Throwable().getStackTrace()[1]); // DBG
     }
 }

@@ -112,6 +112,15 @@ public final class PatientCalls {
                 : Duration.ZERO;
     }
 
+    /** The longest round trip that has lately been measured to a ring that lags, or zero. */
+    public Duration longestLag() {
+        return Duration.ofNanos(byRing.values().stream()
+                .filter(this::isFresh)
+                .mapToLong(it -> it.tripNanos)
+                .max()
+                .orElse(0));
+    }
+
     private boolean isFresh(Lag lag) {
         return lag.tripNanos > 0 && loop.nanos() - lag.sentAt <= TRIPS_REMEMBERED * lag.tripNanos;
     }

@@ -82,6 +82,10 @@ public final class Barriers {
                         : CompletableFuture.failedFuture(failure));
     }
 
+    public Duration longestLag() {
+        return quorums.patient().longestLag();
+    }
+
     /** How often one of the group's barriers has failed, though it had come closer since its last try. */
     public long advancesOf(long group) {
         return advances.getOrDefault(group, 0L);
