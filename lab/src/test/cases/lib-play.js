@@ -1,6 +1,6 @@
 // Plays a storm: clients, moves and faults at once, and then the last checks.
 // SEED chooses the plan, and MINUTES says how long. CALLS and FAULTS choose among those below and in lib-storm.js, with commas between them. CALLS also takes `collect`.
-// With STEADY=1 no request may fail.
+// With STEADY=1 no request may fail. SHORT=1, as in CI, leaves out the bulk rows: with them a drain or a feed meets its limit only on quiet cores.
 'use strict';
 const {cluster, sleep, say, fresh, range, probe} = require('./lib');
 const {clock, seed, drawingApart, chance, between, pick, same, tally, count, check, checkLogs, judge, sites, ask, insist, list, eventually, createTable} = require('./lib-record');
@@ -8,7 +8,7 @@ const {WORKLOADS, openFeeds} = require('./lib-workloads');
 const {storm, FAULTS, CHANGES} = require('./lib-storm');
 
 const {env} = process, minutes = +(env.MINUTES ?? 4);
-const calls = ['plain', ...(env.CALLS ?? 'atLeast,prefixes,feeds,conditions,patches,expiry,some-sites,bulk').split(',')];
+const calls = ['plain', ...(env.CALLS ?? 'atLeast,prefixes,feeds,conditions,patches,expiry,some-sites,bulk').split(',')].filter(call => call !== 'bulk' || !env.SHORT);
 const expected = new Map(), placements = ['hot', 'cold'];
 const run = {name: fresh('storm'), on: true, has: call => calls.includes(call), rest: () => sleep(between(0, 0.4)),
   expect: (table, key, state) => expected.set(`${table} ${key}`, state), forget: (table, key) => expected.delete(`${table} ${key}`)};

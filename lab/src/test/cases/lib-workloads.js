@@ -229,7 +229,7 @@ async function openFeeds(run) {
           for (const end = clock() + between(5e3, 30e3); run.on && clock() < end;) await sleep(0.1);
           stallAt = clock() + between(10e3, 60e3);
         }
-        page = await ask(site, 'GET', `${path}/changes${query({segment, segments, limit: pick([7, 100, 1000]), wait: '2s'})}`);
+        page = await ask(site, 'GET', `${path}/changes${query({segment, segments, limit: pick([7, 100, 1000]), wait: pick(['0s', '2s'])})}`);
         if (!isDefinite(page) || !check('a feed is not refused', page.status === 200, page)) continue;
         if (chance(0.15)) {
           // Reading past a page does not acknowledge it.

@@ -5,7 +5,7 @@
 'use strict';
 const {spawn, spawnSync} = require('node:child_process');
 const {fs, dir, of, east, sleep, must, range, now, dead, say, noise, call, until, create, write, promise, probe} = require('../lib');
-const {stop, diskFor, startAll} = require('./lib-faulty-disks');
+const {stop, diskFor, startAll} = require('../lib-faulty-disks');
 
 const cores = fs.readFileSync('/proc/self/status', 'utf8').match(/Cpus_allowed_list:\s*(\S+)/)[1], lastCore = cores.match(/\d+$/)[0];
 const pin = (node, to) => spawnSync('taskset', ['-apc', to, String(now(node).pid)]);

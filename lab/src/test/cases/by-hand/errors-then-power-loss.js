@@ -4,7 +4,7 @@
 'use strict';
 const {of, reboot, alive, sleep, range, say, probe} = require('../lib');
 const {launch, allListen} = require('../lib-power');
-const {stop, diskFor, startAll, traffic} = require('./lib-faulty-disks');
+const {stop, diskFor, startAll, traffic} = require('../lib-faulty-disks');
 
 probe('errors-then-power-loss', async () => {
   const all = of('storage'), nodes = all.slice(0, 2), disks = [];

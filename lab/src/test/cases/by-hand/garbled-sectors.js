@@ -4,7 +4,7 @@
 'use strict';
 const {fs, crypto, execFileSync, of, reboot, sleep, range, say, must, probe} = require('../lib');
 const {signal} = require('../lib-power');
-const {stop, startAll, traffic} = require('./lib-faulty-disks');
+const {stop, startAll, traffic} = require('../lib-faulty-disks');
 const SECTOR = 512, OWN = [/^note$/, /^note.spare$/, /(^|\/)identity$/, /\/(OPTIONS.*|IDENTITY)$/], ROWS = [/\.sst$/, /\.log$/, /\/MANIFEST/, /\/CURRENT$/];
 
 /** Only sectors that hold something. Gives the number of files. */

@@ -4,7 +4,7 @@
 'use strict';
 const {of, listens, range, say, promise, probe} = require('../lib');
 const {within} = require('../lib-returning-node');
-const {stop, diskFor, startAll, traffic} = require('./lib-faulty-disks');
+const {stop, diskFor, startAll, traffic} = require('../lib-faulty-disks');
 
 probe('write-errors', async () => {
   const all = of('storage'), nodes = all.slice(0, 2), disks = [];

@@ -32,7 +32,7 @@ final class CaseJobs {
                 jobs.add(new Job(
                         "case/" + name,
                         Company.USUAL,
-                        folder -> List.of(FOLDER + "/run", name),
+                        folder -> List.of("env", "SHORT=1", FOLDER + "/run", name),
                         (exitCode, output) -> judge(script, exitCode, output)));
             }
         }

@@ -1,15 +1,18 @@
 // Promise: a node whose disk hangs costs no more than one that is paused. Here the disk syncs, but the reads of its files of rows are not answered.
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
+// needs: fuse
 'use strict';
-const {fs, spawnSync, dir, of, east, sleep, range, say, noise, call, until, table, write, promise, probe} = require('../lib');
-const {servesAgain} = require('../lib-power');
-const {tableFiles, flush} = require('../lib-own-files');
+const {fs, spawnSync, dir, of, east, sleep, range, say, noise, call, until, table, write, promise, probe} = require('./lib');
+const {servesAgain} = require('./lib-power');
+const {tableFiles, flush} = require('./lib-own-files');
 const {device} = require('./lib-device');
 const {stop, startAll} = require('./lib-faulty-disks');
 
 probe('hanging-reads', async () => {
   const [node] = of('storage'), path = await table('t', 'hot', 16), keys = range(200).map(i => `k${i}`), disks = [];
-  await write(path, 'put', keys, () => ({x: noise(2000)}), 50);
+  // The move can end before any read has come to this node, and the files that it makes do not hang.
+  const staying = await table('staying', 'hot', 16);
+  for (const it of [path, staying]) await write(it, 'put', keys, () => ({x: noise(2000)}), 50);
   await flush(node);
   await stop([node], 'SIGTERM');
   const files = tableFiles(node, /\.sst$/);
@@ -26,6 +29,7 @@ probe('hanging-reads', async () => {
   disks.forEach(disk => disk.set('deaf'));
   client(() => `${path}/docs/${keys[sent % keys.length]}`);
   client(() => `${path}/docs?limit=20`);
+  client(() => `${staying}/docs/${keys[sent % keys.length]}`);
   await call(east, 'POST', `${path}/moves`, {placement: 'cold', retain: '1h'});
   const isOver = async () => (state = (await call(east, 'GET', '/v1/nodes')).json.nodes?.find(it => it.name === node.name).state) === 'down'
     && (await call(east, 'GET', path)).json.primary?.placement === 'cold';

@@ -2,10 +2,10 @@
 // The edges of the newer calls, as the API's page words them: bad input, limits, tokens, backups, and what two sites keep after a cut.
 // PARTS chooses among the parts below, with commas between them.
 'use strict';
-const {fs, dir, sleep, say, fresh, range, noise} = require('../lib');
-const {clock, same, check, servers, ask, query, alone, inABatch, read, reserve, list, eventually} = require('../lib-record');
-const {verb} = require('../lib-storm');
-const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('../lib-letter');
+const {fs, dir, sleep, say, fresh, range, noise} = require('./lib');
+const {clock, same, check, servers, ask, query, alone, inABatch, read, reserve, list, eventually} = require('./lib-record');
+const {verb} = require('./lib-storm');
+const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('./lib-letter');
 
 const bearer = async fields => ({authorization: `Bearer ${(await gets('2xx', 'a token', ask(east, 'POST', '/v1/tokens', {name: fresh('token'), ...fields}))).json.token}`});
 async function restored({table}) {
@@ -331,4 +331,6 @@ const PARTS = {
   },
 };
 
+// What a token gets in a second depends on the machine's speed, so CI leaves that out.
+if (process.env.SHORT) delete PARTS.rates;
 playParts('calls-to-the-letter', PARTS);

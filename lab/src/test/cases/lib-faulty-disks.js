@@ -1,7 +1,7 @@
 // What the cases on faulty devices share. Not a case itself.
 'use strict';
-const {execFileSync, spawnSync, dir, east, sleep, range, noise, call, until, table, batch, alive, reboot, promise} = require('../lib');
-const {ext4, xfs, log, signal, launch, allListen} = require('../lib-power');
+const {execFileSync, spawnSync, dir, east, sleep, range, noise, call, until, table, batch, alive, reboot, promise} = require('./lib');
+const {ext4, xfs, log, signal, launch, allListen} = require('./lib-power');
 const {device} = require('./lib-device');
 const sh = (script, ...args) => execFileSync('sh', ['-ec', script, 'sh', ...args], {stdio: ['ignore', 'pipe', 'pipe']});
 const unmount = at => until(60, `${at} stays mounted`, () => spawnSync('umount', [at]).status === 0);

@@ -2,10 +2,10 @@
 // The edges of the calls for machines and sites: bad input, refusals, a write's last copy, and tables that stay in one site.
 // PARTS chooses among the parts below, with commas between them.
 'use strict';
-const {fs, spawnSync, of, sleep, say, range, noise, kill, start, starting, command} = require('../lib');
-const {check, ask, insist, read, list, eventually} = require('../lib-record');
-const {verb, shown, groups} = require('../lib-storm');
-const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('../lib-letter');
+const {fs, spawnSync, of, sleep, say, range, noise, kill, start, starting, command} = require('./lib');
+const {check, ask, insist, read, list, eventually} = require('./lib-record');
+const {verb, shown, groups} = require('./lib-storm');
+const {east, west, gets, equal, aTable, inACut, repair, move, playParts} = require('./lib-letter');
 
 const {ring} = of('storage')[0];
 const members = async () => { const {nodes} = (await ask(east, 'GET', '/v1/nodes')).json; return of('storage').filter(p => nodes.some(it => it.name === p.name && it.state === 'up')); };

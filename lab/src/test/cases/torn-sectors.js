@@ -1,9 +1,10 @@
 // Promise: the power may be lost on any number of nodes at once. Here it goes in the midst of a flush of each disk, amid writes and moves,
 // and each sector that was not yet flushed is left old or new by chance. There is one site, so no other can make up for a loss. ROUNDS=n.
 // cluster: --sites 1 --nodes 3 --servers 1 --movers 1 --shared-ring --node-heap 384 --frugal
+// needs: loop fuse
 'use strict';
-const {of, reboot, sleep, range, say, probe} = require('../lib');
-const {signal} = require('../lib-power');
+const {of, reboot, sleep, range, say, probe} = require('./lib');
+const {signal} = require('./lib-power');
 const {stop, diskFor, startAll, traffic} = require('./lib-faulty-disks');
 
 probe('torn-sectors', async () => {

@@ -2,6 +2,6 @@
 // needs: loop perl
 // As all-calls-in-a-storm, while whole sites lose their power, and with it all that was not synced.
 'use strict';
-const {cluster} = require('../lib'), {install, nodesOf} = require('../lib-power');
+const {cluster} = require('./lib'), {install, nodesOf} = require('./lib-power');
 
-require('../lib-play').play('a-storm-of-power-cuts', ['power', 'cut', 'hold'], () => install(nodesOf(cluster().sites)));
+require('./lib-play').play('a-storm-of-power-cuts', ['power', 'cut', 'hold'], () => install(nodesOf(cluster().sites)));
