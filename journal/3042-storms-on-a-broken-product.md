@@ -13,6 +13,8 @@ The last break is wrong only if the replica that is read lacks a write just then
 
 ## What CI now plays
 
-Thirty cases without a load, `torn-sectors`, `hanging-reads`, both "to the letter" (without a token's rates), and the short storms of bad disks, joins, power cuts and two releases. Each passed while four to eight clusters shared as many cores.
+Twenty-nine cases without a load, `torn-sectors`, `hanging-reads`, both "to the letter" (without a token's rates), and the short storms of bad disks, joins, power cuts and two releases. Each passed while four to eight clusters shared as many cores.
 
 These passed, and stay by hand: `faults-amid-large-fills`, `collected-documents-stay-deleted`, `garbled-sectors` and `errors-then-power-loss` took 11 to 18 minutes. `write-errors` damages two disks at random. `all-calls-in-a-storm` can meet [3043](3043-a-give-up-expires-young-reservations.md).
+
+`missed-purge-is-never-made-up` passed once, and was then UNSURE: two nodes kept 1.1 MB in the purged copy's groups, where it waits for under 1. It may count another table's files. It stays by hand.

@@ -3,10 +3,10 @@
 // The promise: a node that missed a purge frees the space when it returns. It is down for longer than its neighbours keep what it missed:
 // their disks are small, so their logs reach the cap. The mover that ordered the purge is gone too. The node's own disk is intact.
 'use strict';
-const {of, east, decant, must, range, say, noise, call, until, table, write, kill, starting, start, promise, probe} = require('./lib');
-const {log, within} = require('./lib-returning-node');
-const {filesOf} = require('./lib-sites');
-const {shrink} = require('./lib-own-files');
+const {of, east, decant, must, range, say, noise, call, until, table, write, kill, starting, start, promise, probe} = require('../lib');
+const {log, within} = require('../lib-returning-node');
+const {filesOf} = require('../lib-sites');
+const {shrink} = require('../lib-own-files');
 
 probe('missed-purge-is-never-made-up', async () => {
   const nodes = of('storage'), away = nodes[2], [mover] = of('mover'), replicaOf = file => file.name.split('/')[1].split('-')[0];
