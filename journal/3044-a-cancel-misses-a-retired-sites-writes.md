@@ -1,4 +1,4 @@
-# A cancel misses a retired site's writes for a moment (open)
+# A cancel misses a retired site's writes for a moment
 
 **Found by** `retired-writes-stay-in-one-live-copy`, in one of two plays, on 4045a03b.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from the mover's log: neither the repair nor the cancel's switch carried those rows to the primary. A late carry did, about 160 ms after the switch.
 
-**Not fixed.** The case is marked as expected to fail, and shows it only if a get falls into that moment.
+**Fix.** Only a mover's routine carried between live copies after a retirement, and the repair did not wait for it. Now the repair carries too. That costs a carry each way for a table that is moving, if the retired site had a part in its orders.
+
+**Tests.** The story `a-repair-levels-the-live-copies` got 404 without the fix. The case shows it only if a get falls into that moment.

@@ -1,5 +1,4 @@
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --delay 10ms --node-heap 384 --frugal
-// expected to fail
 // R3, R11. Moves are held at consistent. The hot ring lags, so the west's last writes reach only the east's cold copy. The west is lost and retired,
 // the agreement passes the writes, and a repair says done. Only then are the moves ended on their hot copy, by a cancel or a promotion:
 //   up:   with every node up, and read at once

@@ -138,6 +138,8 @@ public final class BarrierRepair {
                         site -> requireServed(incarnation, site)
                                 .thenCompose(served -> hasLostSite
                                         ? copies.carryFromOldCopies(table, incarnation, site)
+                                                .thenCompose(carried -> copies.carryBetweenLiveCopies(
+                                                        table, incarnation, site, settings.retiredSites()))
                                         : Async.done())));
     }
 

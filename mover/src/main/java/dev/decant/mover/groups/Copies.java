@@ -225,6 +225,27 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 old, 1, storage -> carryFromOldCopy(table, incarnation, storage, keeper.orElseThrow(), site));
     }
 
+    /** A retired site's last write may be in just one live copy, and the move may end without that. */
+    public CompletableFuture<Void> carryBetweenLiveCopies(
+            String table, TableIncarnation incarnation, String site, List<String> retired) {
+        List<Storage> live =
+                tookPartIn(incarnation, retired) ? incarnation.viewIn(site).live() : List.of();
+        return Async.forEach(
+                live,
+                1,
+                from -> Async.forEach(
+                        live,
+                        1,
+                        to -> from.equals(to) ? Async.done() : carryFromOldCopy(table, incarnation, from, to, site)));
+    }
+
+    /** Whether one of those sites has confirmed a step of any of the orders. */
+    static boolean tookPartIn(TableIncarnation incarnation, List<String> sites) {
+        return incarnation.orders().stream()
+                .flatMap(it -> it.confirmations().stream())
+                .anyMatch(it -> sites.contains(it.site()));
+    }
+
     CompletableFuture<Void> carryFromOldCopy(
             String table, TableIncarnation incarnation, Storage old, Storage keeper, String site) {
         return forEachRemainingShard(

@@ -360,7 +360,7 @@ public final class GroupTidier {
                         .anyMatch(it -> it.id().equals(id))) {
             // A retired site's last write may be in just one live copy, which may die before the move ends.
             List<Storage> others = live.stream()
-                    .filter(it -> !it.id().equals(id) && hasLostSite(incarnation))
+                    .filter(it -> !it.id().equals(id) && Copies.tookPartIn(incarnation, settings.retiredSites()))
                     .toList();
             // A row may reach a source between the last carry and the switch.
             return Async.forEach(
@@ -381,13 +381,6 @@ public final class GroupTidier {
                 .thenCompose(carried -> isPurged
                         ? purge(holder, held, keeper, Copies.sieveOf(table, incarnation))
                         : CompletableFuture.completedFuture(true));
-    }
-
-    /** Whether a retired site took part in any of the orders. */
-    private boolean hasLostSite(TableIncarnation incarnation) {
-        return incarnation.orders().stream()
-                .flatMap(it -> it.confirmations().stream())
-                .anyMatch(it -> settings.retiredSites().contains(it.site()));
     }
 
     /** Only begins it. */
