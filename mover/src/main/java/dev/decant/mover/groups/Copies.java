@@ -254,10 +254,17 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                         .thenCompose(answers -> Async.map(
                                 answers,
                                 it -> carryLate(
-                                        it.from(), shard, table, keeper, sieveOf(table, incarnation), site, false))));
+                                        it.from(),
+                                        shard,
+                                        table,
+                                        keeper,
+                                        sieveOf(table, incarnation),
+                                        site,
+                                        false,
+                                        WorkPriority.REPAIR))));
     }
 
-    /** The same in this site, but it fails unless a quorum has carried. */
+    /** The same in this site, but it fails unless a quorum has carried. Clients wait for it, so it goes on in a hold. */
     CompletableFuture<Void> carryFromQuorumOf(String table, TableIncarnation incarnation, Storage old, Storage keeper) {
         return forEachRemainingShard(
                 old,
@@ -275,7 +282,8 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                                         keeper,
                                                         sieveOf(table, incarnation),
                                                         replicas.site(),
-                                                        false)
+                                                        false,
+                                                        WorkPriority.HANDOVER)
                                                 .thenApply(carried -> mark))));
     }
 
@@ -286,12 +294,12 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     /** Gives the keeper's quorum all that one replica has of a copy which no client reads. */
     CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve) {
-        return carryLate(holder, shard, table, keeper, sieve, holder.site(), false);
+        return carryLate(holder, shard, table, keeper, sieve, holder.site(), false, WorkPriority.REPAIR);
     }
 
     /** The same before a collection, after which nothing else would show that those rows have been in the table. */
     CompletableFuture<Void> hear(Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve) {
-        return carryLate(holder, shard, table, keeper, sieve, holder.site(), true);
+        return carryLate(holder, shard, table, keeper, sieve, holder.site(), true, WorkPriority.REPAIR);
     }
 
     private CompletableFuture<Void> carryLate(
@@ -301,8 +309,9 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
             Storage keeper,
             Optional<Sieve> sieve,
             String site,
-            boolean vouches) {
-        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, WorkPriority.REPAIR, 0)
+            boolean vouches,
+            WorkPriority priority) {
+        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, priority, 0)
                 .through(sieve)
                 .vouching(vouches);
         return replicas.isGone(keeper)

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * CREATED    fill the target, and carry until a round is short
  * MIRRORING  carry, and give the source what it has lost since the fill
  * COPIED     pass a barrier on the sources or the target, and carry
- * PROMOTED   carry, just before the switch
+ * PROMOTED   carry, just before the switch, and close its proofs after the handshake
  * PURGED     each replica seals, carries and deletes
  * </pre>
  *
@@ -90,6 +90,7 @@ public final class GroupSteps implements StepWork {
                         settings.withEverySite(
                                         sites -> passBarriers(task, incarnation).thenAccept(passed -> {}))
                                 .thenCompose(passed -> carryAndRecordTerms(task, incarnation));
+                    case PROMOTED -> lost.switches().close(task.table(), incarnation);
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
                 };

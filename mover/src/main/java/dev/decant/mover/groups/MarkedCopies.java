@@ -21,17 +21,22 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * How far each copy from before a collection had come in this site, once it had the markers that were to go. If its disks are put back to
  * before that, it has documents whose deletions no other copy can tell it of.
  */
 record MarkedCopies(Replicas replicas) {
-    /** @param collection the id of the collecting move's target */
-    CompletableFuture<Void> record(Storage copy, String collection) {
+    /**
+     * @param collection the id of the collecting move's target
+     * @param spread comes between the taking of a shard's proof and its writing
+     */
+    CompletableFuture<Void> record(Storage copy, String collection, Function<Shard, CompletableFuture<Void>> spread) {
         return Copies.forEachShard(
                 copy,
                 shard -> ShardProof.take(replicas, shard)
+                        .thenCompose(had -> spread.apply(shard).thenApply(done -> had))
                         .thenCompose(had -> write(new ShardProof(
                                 replicas.site() + " " + collection + " "
                                         + shard.range().from(),

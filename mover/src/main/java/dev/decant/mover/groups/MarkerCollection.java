@@ -122,11 +122,21 @@ final class MarkerCollection {
                                             task,
                                             incarnation,
                                             List.of(it),
-                                            new MarkedCopies(replicas).record(it, board.target()))));
+                                            new MarkedCopies(replicas)
+                                                    .record(it, board.target(), this::spreadIfGuest))));
                 })
                 .thenCompose(given ->
                         Safeguard.FINISH_BEFORE_COLLECTING.holds() ? rounds.finishAll(job.tableRef()) : Async.done())
                 .thenCompose(finished -> awaitHosts(task, incarnation));
+    }
+
+    /** A guest turns to another site's replicas if its host is retired, and those must then meet its proof. */
+    private CompletableFuture<Void> spreadIfGuest(Shard shard) {
+        return replicas.group(shard.group())
+                .thenCompose(group -> group.isIn(settings.site())
+                        ? Async.done()
+                        : settings.withEverySite(sites -> Async.forEach(
+                                sites, sites.size(), site -> barriers.pass(shard.group(), settings.site(), site))));
     }
 
     /** The storages from before this order that are live, or that a rollback could make so. */

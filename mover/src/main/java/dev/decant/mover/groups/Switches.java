@@ -91,20 +91,40 @@ public final class Switches {
 
     /** Done once the storage to which this site last switched meets proofs that have a vector. */
     CompletableFuture<Void> renew(String table, TableIncarnation incarnation) {
+        return renew(table, incarnation, false)
+                .thenCompose(renewed -> new MarkedCopies(replicas).requireMarkers(table, incarnation));
+    }
+
+    /** Between a promotion's handshake and its confirmation, which tells operators that the site can do without the old copy. */
+    CompletableFuture<Void> close(String table, TableIncarnation incarnation) {
+        return incarnation.isDeleted() ? Async.done() : renew(table, incarnation, true);
+    }
+
+    private CompletableFuture<Void> renew(String table, TableIncarnation incarnation, boolean haveAllSwitched) {
         return incarnation
                 .owedIn(replicas.site())
                 .map(owed -> proofs.read(owed)
                         .thenCompose(all -> all.isEmpty()
                                 ? Async.done()
-                                : renew(table, incarnation, new OrderRank(owed.switchRank()), all))
-                        .thenCompose(renewed -> new MarkedCopies(replicas).requireMarkers(table, incarnation)))
+                                : replicas.isGone(incarnation
+                                                .lastSwitchIn(replicas.site())
+                                                .orElseThrow())
+                                        .thenCompose(isGone -> isGone
+                                                ? Async.done()
+                                                : renew(
+                                                        table,
+                                                        incarnation,
+                                                        new OrderRank(owed.switchRank()),
+                                                        all,
+                                                        haveAllSwitched))))
                 .orElseGet(Async::done);
     }
 
     private CompletableFuture<Void> renew(
-            String table, TableIncarnation incarnation, OrderRank rank, List<ShardProof> all) {
+            String table, TableIncarnation incarnation, OrderRank rank, List<ShardProof> all, boolean haveAllSwitched) {
         Storage storage = incarnation.lastSwitchIn(replicas.site()).orElseThrow();
-        boolean mayWriteToBoth = all.stream().anyMatch(ShardProof::isOpen)
+        boolean mayWriteToBoth = !haveAllSwitched
+                && all.stream().anyMatch(ShardProof::isOpen)
                 && !hasShakenHands(incarnation.find(rank).orElseThrow());
         return (mayWriteToBoth ? handshake.apply(table) : Async.done())
                 .thenCompose(heard -> replaceIfMet(storage, all, proof -> proof))
