@@ -150,13 +150,21 @@ class DocumentWritesTest {
         byte[] heartbeat = world.await(catalog.read(ServerRegistry.PARTITION, "", 1))
                 .get(0)
                 .value();
-        world.await(catalog.write(
-                ServerRegistry.PARTITION, List.of(new MetadataRow("old@0123456789abcdef", 1, heartbeat))));
+        String old = "old@0123456789abcdef";
+        world.await(catalog.write(ServerRegistry.PARTITION, List.of(new MetadataRow(old, 1, heartbeat))));
         recordALoss();
+        assertThat(formatAfterAWhile()).as("while it is paused").isEqualTo(1);
 
-        assertThat(Base64.getUrlDecoder().decode(world.await(reserve(one)))).startsWith(1);
-        world.runFor(Duration.ofSeconds(15));
-        assertThat(Base64.getUrlDecoder().decode(world.await(reserve(one)))).startsWith(2);
+        world.await(catalog.erase(ServerRegistry.PARTITION, old, old, 1));
+        assertThat(formatAfterAWhile()).as("once it is forgotten").isEqualTo(2);
+
+        world.await(catalog.write(ServerRegistry.PARTITION, List.of(new MetadataRow(old, 2, heartbeat))));
+        assertThat(formatAfterAWhile()).as("after its return").isEqualTo(1);
+    }
+
+    private int formatAfterAWhile() {
+        world.runFor(Duration.ofSeconds(30));
+        return Base64.getUrlDecoder().decode(world.await(reserve(one)))[0];
     }
 
     @Test

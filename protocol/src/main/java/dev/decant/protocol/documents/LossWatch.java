@@ -19,6 +19,7 @@ public final class LossWatch {
     public static final String TAKES_MARKS = "m";
 
     private static final Duration POLL = Duration.ofSeconds(1);
+    private static final int POLLS_FOR_A_ROSTER = 10;
 
     private final Ports ports;
     private final SiteRegistry sites;
@@ -27,6 +28,7 @@ public final class LossWatch {
     private final SharedRounds<String, String, LostWrites.Reading> readings;
     private Losses known = Losses.NONE;
     private boolean allTakeMarks;
+    private long polls;
 
     LossWatch(Ports ports, ProtocolLimits limits, SiteRegistry sites) {
         this.ports = ports;
@@ -44,15 +46,15 @@ public final class LossWatch {
     }
 
     private CompletableFuture<Void> learn(Losses losses) {
-        if (allTakeMarks || losses.equals(Losses.NONE)) {
-            known = losses;
-            return Async.done();
-        }
-        return servers.read().thenAccept(all -> {
-            allTakeMarks =
-                    all.stream().allMatch(it -> it.run().endsWith(TAKES_MARKS) || it.leaseEndsWithin(it.still()));
-            known = allTakeMarks ? losses : Losses.NONE;
-        });
+        boolean isRosterDue = !losses.equals(Losses.NONE) && polls++ % POLLS_FOR_A_ROSTER == 0;
+        return (isRosterDue ? readRoster() : Async.done()).thenRun(() -> known = allTakeMarks ? losses : Losses.NONE);
+    }
+
+    /** A silent server counts too, as it may only be paused. And one that has been forgotten may return. */
+    private CompletableFuture<Void> readRoster() {
+        return servers.read()
+                .thenAccept(all ->
+                        allTakeMarks = all.stream().allMatch(it -> it.run().endsWith(TAKES_MARKS)));
     }
 
     Version mark(Version version) {
