@@ -11,6 +11,7 @@ import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -65,7 +66,7 @@ final class Surveyor {
                                             .filter(it -> standings.of(it).stage() != Standing.Stage.GONE)
                                             .toList())
                                     .thenCompose(heard -> reports.readDoubtful(groups, site::equals, heard)
-                                            .thenCompose(read -> withUnlisted(groups, heard))
+                                            .thenCompose(read -> withUnlisted(site, groups, heard))
                                             .thenCompose(now -> withHolders(nodes, now, site)
                                                                     .size()
                                                             > nodes.size()
@@ -75,7 +76,8 @@ final class Surveyor {
                         })));
     }
 
-    private CompletableFuture<List<Group>> withUnlisted(List<Group> groups, Map<String, NodeCalls.Report> heard) {
+    private CompletableFuture<List<Group>> withUnlisted(
+            String site, List<Group> groups, Map<String, NodeCalls.Report> heard) {
         Map<Long, Group> all = new TreeMap<>();
         groups.forEach(it -> all.put(it.id(), store.directory().remember(it)));
         List<Long> others = heard.values().stream()
@@ -88,10 +90,11 @@ final class Surveyor {
         return Async.forEach(
                         others,
                         READS_AT_ONCE,
-                        id -> Async.bestEffort(store.directory().group(id).thenAccept(group -> {
-                            all.put(id, group);
-                            unlisted.add(id);
-                        })))
+                        id -> Async.bestEffort(groupIn(site, id)
+                                .thenAccept(found -> found.ifPresent(group -> {
+                                    all.put(id, group);
+                                    unlisted.add(id);
+                                }))))
                 .thenApply(read -> List.copyOf(all.values()));
     }
 
@@ -116,12 +119,22 @@ final class Surveyor {
                                 .distinct()
                                 .toList(),
                         READS_AT_ONCE,
-                        id -> store.directory().group(id).thenAccept(it -> all.put(id, it))))
+                        id -> groupIn(site, id).thenAccept(found -> found.ifPresent(it -> all.put(id, it)))))
                 .thenCompose(read -> store.charters().get())
                 .thenApply(charter -> Stream.concat(charter.catalogs().stream(), all.values().stream())
                         .filter(it -> it.holders().stream()
                                 .anyMatch(holder -> holder.site().equals(site)))
                         .toList());
+    }
+
+    /** Empty if it has no replica there. This process may remember the group from before the site was added. */
+    private CompletableFuture<Optional<Group>> groupIn(String site, long id) {
+        return store.directory()
+                .group(id)
+                .thenCompose(known -> known.isIn(site) && !known.sites().contains(site)
+                        ? store.directory().readGroup(id)
+                        : CompletableFuture.completedFuture(known))
+                .thenApply(group -> Optional.of(group).filter(it -> it.sites().contains(site)));
     }
 
     /** Needs no catalog. It shows only the catalog's own groups, their nodes, and the seeds. */
