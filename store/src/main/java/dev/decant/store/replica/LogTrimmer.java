@@ -23,6 +23,8 @@ final class LogTrimmer {
     /** On a small disk the cap is this share of it. */
     private static final int SHARE_OF_DISK = 64;
 
+    private static final long GAP_STAYS_MICROS = 30_000_000;
+
     private record Old(long log, long last, LogChunk chunk) {}
 
     private final Core core;
@@ -62,8 +64,16 @@ final class LogTrimmer {
                 core.limits().logBytes(), space.usedBytes() / SHARE_OF_DISK + space.freeBytes() / SHARE_OF_DISK);
         if (!isCutting && core.state().logBytes() > cap) {
             isCutting = true;
-            Async.detach(Async.bestEffort(drop(old -> true, cap - cap / 16)).thenRun(() -> isCutting = false));
+            Async.detach(Async.bestEffort(drop(old -> !isFreshGap(old.chunk), cap - cap / 16))
+                    .thenRun(() -> isCutting = false));
         }
+    }
+
+    /** An echo that only tells of dropped entries. Dropped before the followers have read it, it would make each log one of its own, without end. */
+    private boolean isFreshGap(LogChunk chunk) {
+        return chunk.echo().isPresent()
+                && chunk.heads().isEmpty()
+                && Math.abs(core.loop().wallMicros() - chunk.micros()) < GAP_STAYS_MICROS;
     }
 
     private CompletableFuture<Void> dropExpired() {
