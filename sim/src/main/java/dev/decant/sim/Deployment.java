@@ -161,4 +161,10 @@ public final class Deployment {
     public static String nameOf(Event event) {
         return EVENT_NAMES.get(event.ordinal());
     }
+
+    /** The servers of an added site begin to serve one by one. */
+    public boolean hasJoined(SimulatedProcess<ServerRole> server) {
+        return server.role().sites().whenActive().isDone()
+                || world.nodes().founders().contains(world.sites().get(server.site()));
+    }
 }

@@ -274,8 +274,7 @@ public final class Client {
             this.start = start;
             this.what = what;
             role = server.role();
-            wasActive = role.sites().whenActive().isDone()
-                    || world.nodes().founders().contains(role.sites().facts().site());
+            wasActive = invariantChecker.deployment().hasJoined(server);
             history = invariantChecker.history(table);
         }
 

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.row.Version;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker.Owner;
 import dev.decant.sim.nodes.DiskImage;
@@ -48,7 +51,7 @@ public final class ErasureChecker {
     private final Map<String, Map<Folder, Integer>> replacements = new HashMap<>();
 
     /** By table, as of its first collection. */
-    private final Map<String, Long> excesses = new HashMap<>();
+    private final Map<String, Integer> marks = new HashMap<>();
 
     ErasureChecker(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -60,12 +63,18 @@ public final class ErasureChecker {
         for (Fact.Reached step : call.steps()) {
             if (step.order().collects()) {
                 orders.put(step.order().target().orElseThrow().id(), step.order());
-                checker.history(call.table())
-                        .collectionSent(step.rank().incarnation(), step.order().markerFloor());
+                checker.history(call.table()).collectionSent(step.order().markerFloor());
+                if (step.step() == Step.PROMOTED) {
+                    checker.history(call.table())
+                            .collectionPromoted(
+                                    step.rank().incarnation(), step.order().markerFloor());
+                }
             }
         }
         if (call.target() instanceof String partition && partition.startsWith(NOTES)) {
-            excesses.computeIfAbsent(partition.substring(NOTES.length(), partition.indexOf('/')), checker::excessesOf);
+            marks.putIfAbsent(
+                    partition.substring(NOTES.length(), partition.indexOf('/')),
+                    checker.excuses().mark());
         }
         if (call.target() instanceof String partition && partition.startsWith(BOARDS)) {
             String target = partition.substring(BOARDS.length());
@@ -89,8 +98,10 @@ public final class ErasureChecker {
         }
     }
 
-    boolean hasHadExcessSinceCollecting(String table) {
-        return checker.excessesOf(table) > excesses.getOrDefault(table, Long.MAX_VALUE);
+    boolean isLostSinceCollecting(String table, Key key, Version write) {
+        return checker.excuses()
+                .lossesOf(table, key, write)
+                .anyMatch(it -> it.number() >= marks.getOrDefault(table, Integer.MAX_VALUE));
     }
 
     private Stream<Member> members() {
@@ -136,7 +147,10 @@ public final class ErasureChecker {
                 && entry.claim() <= floor
                 && history.isLastWrite(entry.key(), entry.version())
                 && !history.mayBeDeleted(owner.incarnation())
-                && checker.excessesOf(owner.table()) == 0;
+                && checker.excuses()
+                        .lossesOf(owner.table(), entry.key(), entry.version())
+                        .findAny()
+                        .isEmpty();
     }
 
     private static List<?> tracesIn(
@@ -160,28 +174,29 @@ public final class ErasureChecker {
                         Tagged.decode(Standing.class, it.lineValue()).stage().isRemoved());
     }
 
-    /** Once faults have ended and the feeds are read: a complaint about a move that made a primary and is not erased yet, or empty. */
+    /**
+     * Once faults have ended and the feeds are read: a complaint about a move that made a primary and is not erased yet, or empty.
+     * It may wait for a dead node, if its status says so.
+     */
     public String unfinished(Map<String, Optional<Storage>> primaries) {
-        if (world.nodes().nodes().stream().anyMatch(it -> it.isDead() && !isRemoved(it))) {
-            return "";
-        }
         return primaries.values().stream()
                 .flatMap(Optional::stream)
                 .filter(it -> orders.containsKey(it.id()) && !ended.contains(it.id()))
+                .map(it -> "the move to %s is not erased, and waits for %s".formatted(it, awaitedBy(it)))
+                .filter(complaint -> world.nodes().nodes().stream()
+                        .noneMatch(it ->
+                                it.isDead() && complaint.contains(it.self().name()) && !isRemoved(it)))
                 .findFirst()
-                .map(it -> "the move to %s is not erased, and waits for %s"
-                        .formatted(
-                                it,
-                                world.await(checker.deployment()
-                                        .remainingServers()
-                                        .get(0)
-                                        .ask(role -> role.moves()
-                                                .status(
-                                                        checker.ownerOf(it).table(),
-                                                        requireNonNull(orders.get(it.id()))
-                                                                .moveId()))
-                                        .thenApply(move -> move.waitingFor().orElse("nothing"))
-                                        .exceptionally(Throwable::getMessage))))
                 .orElse("");
+    }
+
+    private String awaitedBy(Storage target) {
+        String move = requireNonNull(orders.get(target.id())).moveId();
+        return world.await(checker.deployment()
+                .remainingServers()
+                .get(0)
+                .ask(role -> role.moves().status(checker.ownerOf(target).table(), move))
+                .thenApply(status -> status.waitingFor().orElse("nothing"))
+                .exceptionally(Throwable::getMessage));
     }
 }

@@ -11,7 +11,9 @@ import dev.decant.sim.nodes.Trio;
 import dev.decant.sim.nodes.Trios;
 import dev.decant.sim.store.Call;
 import dev.decant.store.format.Shard;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -24,14 +26,41 @@ import java.util.stream.Stream;
 final class Excuses implements Trios.Listener {
     private record Reader(String table, int incarnation, int site) {}
 
-    private record Guest(String table, int site) {}
+    /**
+     * What one excess did to one storage, as one site uses it.
+     *
+     * @param number counts the losses of a run
+     * @param had each key's greatest version before. Of a host that is lost, that may be any
+     * @param owed what has survived of those
+     */
+    record Loss(
+            int number,
+            History.Start at,
+            long nanos,
+            Storage storage,
+            long group,
+            boolean isOfHost,
+            Map<Key, Version> had,
+            Map<Key, Version> owed) {
+        int site() {
+            return at.site();
+        }
+
+        boolean isInGroupOf(Key key) {
+            return Shard.of(storage, key.hash()).group() == group;
+        }
+
+        /** Whether no copy is left that the site can count on. */
+        boolean took(Key key, Version write) {
+            return owed.getOrDefault(key, VersionFloors.NOTHING).compareTo(write) < 0;
+        }
+    }
 
     private final InvariantChecker checker;
     private final World world;
     private final Map<String, Map<OrderRank, Storage>> promoted = new TreeMap<>();
     private final Map<Reader, OrderRank> switched = new HashMap<>();
-    private final Map<String, Long> excesses = new HashMap<>();
-    private final Map<Guest, Long> lostHosts = new HashMap<>();
+    private final List<Loss> losses = new ArrayList<>();
 
     Excuses(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -43,14 +72,25 @@ final class Excuses implements Trios.Listener {
         world.backend().onStored(this::stored);
     }
 
-    /** How often a group with one of the table's storages has been found beyond the limit. */
-    long excessesOf(String table) {
-        return excesses.getOrDefault(table, 0L);
+    /** The number of the next loss. */
+    int mark() {
+        return losses.size();
     }
 
-    /** The same, and how often that site has lost the one whose replicas of the table it used. */
-    long excessesOf(String table, int site) {
-        return excessesOf(table) + lostHosts.getOrDefault(new Guest(table, site), 0L);
+    Stream<Loss> lossesOf(String table) {
+        return losses.stream().filter(it -> checker.ownerOf(it.storage).table().equals(table));
+    }
+
+    /** Those of disks that had this write, or a later one of its key. */
+    Stream<Loss> lossesOf(String table, Key key, Version write) {
+        return lossesOf(table)
+                .filter(it -> it.isInGroupOf(key)
+                        && (it.isOfHost
+                                || it.had
+                                                .getOrDefault(key, VersionFloors.NOTHING)
+                                                .compareTo(write)
+                                        >= 0)
+                        && !checker.history(table).versionsSince(it.at).contains(write));
     }
 
     @Override
@@ -58,22 +98,34 @@ final class Excuses implements Trios.Listener {
         if (world.backend().isAbandoned(trio.site())) {
             checker.tables().forEach(table -> checker.history(table).release(trio.site()));
         }
-        tablesIn(trio).forEach(table -> excesses.merge(table, 1L, Long::sum));
         world.nodes().guests().usersOf(trio).forEach(site -> excuse(site, trio));
     }
 
     private void hostIsLost(Trio guest) {
-        tablesIn(guest).forEach(table -> lostHosts.merge(new Guest(table, guest.site()), 1L, Long::sum));
         excuse(guest.site(), guest);
     }
 
-    private Stream<String> tablesIn(Trio trio) {
-        return world.backend().storages().stream()
-                .filter(storage -> storage.runs().stream().anyMatch(run -> run.group() == trio.group()))
-                .map(storage -> checker.ownerOf(storage).table());
+    private void note(int site, Trio trio, Storage storage) {
+        Map<Key, Version> had = new TreeMap<>();
+        Shard.allOf(storage).stream().filter(it -> it.group() == trio.group()).forEach(it -> had.putAll(trio.had(it)));
+        Map<Key, Version> owed = new TreeMap<>();
+        had.keySet().forEach(key -> owed.put(key, owed(trio, storage, key)));
+        History.Start at = checker.history(checker.ownerOf(storage).table()).start(site);
+        losses.add(new Loss(
+                mark(),
+                at,
+                world.timeline().now(),
+                storage,
+                trio.group(),
+                trio.members().isEmpty(),
+                had,
+                owed));
     }
 
     private void excuse(int site, Trio trio) {
+        world.backend().storages().stream()
+                .filter(storage -> storage.runs().stream().anyMatch(run -> run.group() == trio.group()))
+                .forEach(storage -> note(site, trio, storage));
         promoted.forEach((table, targets) -> targets.forEach((rank, storage) -> {
             OrderRank last = switched.get(new Reader(table, rank.incarnation(), site));
             boolean isReliedOn = last == null || !last.isAbove(rank);

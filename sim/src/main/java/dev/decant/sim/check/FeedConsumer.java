@@ -16,6 +16,9 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
+import dev.decant.sim.nodes.Trio;
+import dev.decant.sim.nodes.Trios;
+import dev.decant.store.format.Group;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -56,6 +59,7 @@ public final class FeedConsumer {
 
     private final FeedExpiry expiry;
     private long id;
+    private boolean hasLostCatalog;
 
     public FeedConsumer(InvariantChecker checker, int site, String prefix, List<String> tables) {
         this.checker = checker;
@@ -64,6 +68,12 @@ public final class FeedConsumer {
         this.prefix = prefix;
         this.tables = tables.stream().filter(it -> it.startsWith(prefix)).toList();
         this.expiry = new FeedExpiry(checker, site, this.tables);
+        world.nodes().trios().listen(new Trios.Listener() {
+            @Override
+            public void isBeyondTheLimit(Trio trio) {
+                hasLostCatalog |= trio.site() == site && Group.isCatalog(trio.group());
+            }
+        });
     }
 
     public boolean hasFeed() {
@@ -102,7 +112,10 @@ public final class FeedConsumer {
                 .whenComplete((page, failure) -> world.check(() -> {
                     world.trace().note(server, () -> "    feed -> " + (failure == null ? page : failure.getMessage()));
                     if (failure instanceof RequestRefused refusal) {
-                        refused(refusal, currentAt.getOrDefault(asked[0], 0L));
+                        refused(
+                                refusal,
+                                currentAt.getOrDefault(asked[0], 0L),
+                                !since.isEmpty() && since.equals(createdAt));
                     } else if (failure == null) {
                         page.changes().forEach(change -> take(change, began));
                         // A creation that had failed may land late. To the consumer, the feed is still the same.
@@ -166,16 +179,34 @@ public final class FeedConsumer {
                             expect(
                                     lastChanges.get(place).shownVersion().covers(row.shownVersion()),
                                     place,
+                                    row.version(),
                                     row.shownVersion());
                         }
                     }
                 }));
     }
 
-    /** A feed is lost with all disks of its site's catalog, which this does not tell from any other loss. */
-    private void refused(RequestRefused refusal, long currentAt) {
+    /** At the very end. A feed that has expired or was lost is made anew, and must then catch up. */
+    public void expectService() {
+        if (!hasFeed()
+                && checker.deployment().remainingSites().contains(world.sites().get(site))) {
+            world.await(Async.ended(delete())
+                            .thenCompose(gone -> create())
+                            .thenCompose(made -> drain())
+                            .handle((rows, failure) -> Optional.ofNullable(failure)))
+                    .ifPresent(failure -> {
+                        throw new Violation("feed", "after the recovery, a new feed says: %s", Async.cause(failure));
+                    });
+        }
+    }
+
+    /** A feed is lost with all disks of its site's catalog, and in no other way. */
+    private void refused(RequestRefused refusal, long currentAt, boolean wasThere) {
         if (refusal.kind() == RequestRefused.Kind.GONE) {
             expiry.requireCause(currentAt);
+        } else if (wasThere && !hasLostCatalog && !world.backend().isFenced(site)) {
+            throw new Violation(
+                    "feed", "the feed of %s is refused: %s", world.sites().get(site), refusal);
         }
         createdAt.clear();
     }
@@ -205,15 +236,15 @@ public final class FeedConsumer {
     }
 
     private void expect(Place place, Version version) {
-        expect(reported.getOrDefault(place, VersionFloors.NOTHING).compareTo(version) >= 0, place, version);
+        expect(reported.getOrDefault(place, VersionFloors.NOTHING).compareTo(version) >= 0, place, version, version);
     }
 
-    /** Where more disks were lost than a group survives, their logs have gone too. */
-    private void expect(boolean isReported, Place place, Object version) {
+    /** Where the site has lost more disks with the write than a group survives, their logs have gone too. */
+    private void expect(boolean isReported, Place place, Version write, Object version) {
         TableRef table = place.table;
         if (isReported) {
             checker.paths().merge(FEED_CHECKED, 1L, Long::sum);
-        } else if (checker.excessesOf(table.name(), site) == 0
+        } else if (checker.excuses().lossesOf(table.name(), place.key, write).noneMatch(it -> it.site() == site)
                 && !world.backend().isAbandoned(site)) {
             throw new Violation(
                     "feed",

@@ -86,8 +86,11 @@ final class FeedExpiry {
                         .anyMatch(it -> tables.contains(it.table()) && guests.isGone(it.storage(), site));
     }
 
+    /** Of the replicas that the feed's site reads. */
     private boolean isAnyDiskLost() {
         return members()
+                .filter(it -> it.node().site() == site
+                        || world.nodes().guests().isGuest(it.id().group(), site))
                 .anyMatch(it -> it.folder().replacements() > 0 || it.id().rank() > 0);
     }
 

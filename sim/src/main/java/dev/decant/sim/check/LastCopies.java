@@ -1,6 +1,7 @@
 package dev.decant.sim.check;
 
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.sim.World;
@@ -20,7 +21,7 @@ final class LastCopies implements Trios.Listener {
 
     private final InvariantChecker checker;
     private final World world;
-    private final Map<Seal, Long> excessesAtSeal = new HashMap<>();
+    private final Map<Seal, Integer> marksAtSeal = new HashMap<>();
 
     LastCopies(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -30,43 +31,54 @@ final class LastCopies implements Trios.Listener {
     @Override
     public void sealed(Member member, Shard shard) {
         world.backend().purged(checker.ownerOf(shard).storage());
-        excessesAtSeal.put(
-                new Seal(member, shard),
-                checker.excessesOf(checker.ownerOf(shard).table(), member.node().site()));
+        marksAtSeal.put(new Seal(member, shard), checker.excuses().mark());
     }
 
     @Override
     public void erased(Member member, Shard shard, DiskImage before) {
-        if (!world.backend().isFenced(member.node().site())) {
-            world.check(() -> expectOtherCopies(member, shard, before));
-        }
+        int mark = marksAtSeal.getOrDefault(
+                new Seal(member, shard), checker.excuses().mark());
+        world.check(() -> expectOtherCopies(member, shard, before, mark));
     }
 
-    /** The one excuse is that two disks were lost after the seal, as some look at the copy that stays has to be the last. */
-    private void expectOtherCopies(Member member, Shard shard, DiskImage before) {
-        InvariantChecker.Owner owner = checker.ownerOf(shard);
+    @Override
+    public Runnable setAside(Member member, DiskImage readable) {
+        int mark = checker.excuses().mark();
+        return () -> world.check(() -> world.backend().storages().stream()
+                .flatMap(storage -> Shard.allOf(storage).stream())
+                .filter(shard -> shard.group() == member.id().group())
+                .forEach(shard -> expectOtherCopies(
+                        member,
+                        shard,
+                        readable,
+                        Math.min(mark, marksAtSeal.getOrDefault(new Seal(member, shard), mark)))));
+    }
 
-        long excesses = checker.excessesOf(owner.table(), member.node().site());
-        if (excesses != excessesAtSeal.getOrDefault(new Seal(member, shard), excesses)
-                || checker.history(owner.table()).mayBeDeleted(owner.incarnation())) {
+    /** The one excuse is that the site lost the write after the mark, as some look at the copy that stays has to be the last. */
+    private void expectOtherCopies(Member member, Shard shard, DiskImage before, int mark) {
+        InvariantChecker.Owner owner = checker.ownerOf(shard);
+        int site = member.node().site();
+        if (world.backend().isFenced(site) || checker.history(owner.table()).mayBeDeleted(owner.incarnation())) {
             return;
         }
-        checker.purgedWrites()
-                .note(member.node().site(), owner, before.rows(shard, shard.range()), List.of(member))
-                .forEach((key, version) -> {
-                    if (!isOnAnyDisk(member.node().site(), owner.table(), key, version)
-                            && !checker.purgedWrites()
-                                    .isKept(owner.table(), Optional.empty(), key, version, List.of(member))) {
-                        throw new Violation(
-                                "P1",
-                                "%s has deleted the last copy of %s/%s at %s, in %s",
-                                member,
-                                owner.table(),
-                                key.text(),
-                                version,
-                                owner.storage());
-                    }
-                });
+        List<Row> rows = checker.history(owner.table()).keys(owner.incarnation()).stream()
+                .filter(key -> Shard.of(owner.storage(), key.hash()).equals(shard))
+                .flatMap(key -> before.wholeRow(shard, key).stream())
+                .toList();
+        PurgedWrites.Held held = checker.purgedWrites().note(site, owner, mark, rows, List.of(member));
+        held.writes().forEach((key, version) -> {
+            if (!isOnAnyDisk(site, owner.table(), key, version)
+                    && !checker.purgedWrites().isKept(held, Optional.empty(), key, version)) {
+                throw new Violation(
+                        "P1",
+                        "%s has deleted the last copy of %s/%s at %s, in %s",
+                        member,
+                        owner.table(),
+                        key.text(),
+                        version,
+                        owner.storage());
+            }
+        });
     }
 
     /** For the end of a run. */
@@ -77,6 +89,7 @@ final class LastCopies implements Trios.Listener {
                         .note(
                                 site,
                                 checker.ownerOf(storage),
+                                checker.excuses().mark(),
                                 world.backend().visible(site, storage),
                                 Shard.allOf(storage).stream()
                                         .flatMap(it -> world.nodes().trios().of(it.group(), site).members().stream())
@@ -91,7 +104,11 @@ final class LastCopies implements Trios.Listener {
                 .filter(storage -> checker.ownerOf(storage).table().equals(table))
                 .map(storage -> Shard.of(storage, key.hash()))
                 .flatMap(shard -> Stream.concat(Stream.of(own), world.unfencedSites().stream())
-                        .flatMap(site -> world.nodes().trios().of(shard.group(), site).onAnyDisk(shard, key).stream()))
+                        .flatMap(site -> world.nodes().trios().of(shard.group(), site).members().stream())
+                        .flatMap(it -> Stream.concat(
+                                Stream.of(it.folder().image()),
+                                it.node().drive().remains()))
+                        .flatMap(disk -> disk.wholeRow(shard, key).stream()))
                 .anyMatch(row -> row.version().compareTo(version) >= 0);
     }
 }

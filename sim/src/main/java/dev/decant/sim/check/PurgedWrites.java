@@ -7,46 +7,74 @@ import dev.decant.protocol.row.Version;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker.Owner;
 import dev.decant.sim.nodes.Member;
+import dev.decant.sim.nodes.SimulatedNode;
+import dev.decant.sim.nodes.Trios;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Checks that no purge takes an acknowledged write that any disk of a remaining site held, also if its own site was
  * retired.
  */
-final class PurgedWrites {
+final class PurgedWrites implements Trios.Listener {
 
     /** The acknowledged writes that one replica of a site had in a storage when its purge began. */
-    private record Held(int site, Owner owner, long excesses, Map<Key, Version> writes, List<Member> holders) {}
+    record Held(int site, Owner owner, int mark, Map<Key, Version> writes, List<Member> holders) {}
 
     private final InvariantChecker checker;
     private final World world;
     private final List<Held> held = new ArrayList<>();
+    private final Set<String> doubted = new HashSet<>();
 
     PurgedWrites(InvariantChecker checker, World world) {
         this.checker = checker;
         this.world = world;
     }
 
-    /** The site's primary must come to have the acknowledged writes among these rows. Those are the result. */
-    Map<Key, Version> note(int site, Owner owner, List<Row> rows, List<Member> holders) {
+    /** The site's primary must come to have the acknowledged writes among these rows. */
+    Held note(int site, Owner owner, int mark, List<Row> rows, List<Member> holders) {
         Map<Key, Version> onDisk = new HashMap<>();
         rows.forEach(row -> onDisk.put(row.key(), row.version()));
         Map<Key, Version> writes = rows.isEmpty()
                 ? Map.of()
                 : checker.history(owner.table())
                         .acknowledgedIn(owner.incarnation(), key -> Optional.ofNullable(onDisk.get(key)));
-        held.add(new Held(site, owner, checker.excessesOf(owner.table(), site), writes, holders));
-        return writes;
+        held.add(new Held(site, owner, mark, writes, holders));
+        return held.get(held.size() - 1);
+    }
+
+    /** A document that the table has had, and has lost to no fault, was deleted. Only a lost disk or a removed node may be unable to tell. */
+    @Override
+    public void doubted(SimulatedNode node, String name, String content) {
+        String document = content.split("\n", -1)[1];
+        doubted.add(document);
+        if (node.drive().folders().stream().anyMatch(it -> it.replacements() > 0)
+                || checker.erasures().isRemoved(node)) {
+            return;
+        }
+        world.check(() -> checker.tables()
+                .forEach(table -> checker.history(table).ifAcknowledged(document, (key, write) -> {
+                    if (!mayBePassedOver(table, key, write) && !world.backend().isFenced(node.site())) {
+                        throw new Violation(
+                                "erased",
+                                "%s has saved %s/%s at %s as doubted/%s, though no fault took it",
+                                node,
+                                table,
+                                key.text(),
+                                write,
+                                name);
+                    }
+                })));
     }
 
     void expectIn(Map<String, Optional<Storage>> primaries, List<String> sites) {
         for (Held it : held) {
             if (sites.contains(world.sites().get(it.site))
-                    && it.excesses == checker.excessesOf(it.owner.table(), it.site)
                     && !checker.history(it.owner.table()).mayBeDeleted(it.owner.incarnation())) {
                 primaries.getOrDefault(it.owner.table(), Optional.empty()).ifPresent(primary -> expectIn(primary, it));
             }
@@ -55,7 +83,7 @@ final class PurgedWrites {
 
     private void expectIn(Storage primary, Held it) {
         it.writes.forEach((key, version) -> {
-            if (!isKept(it.owner.table(), versionIn(it.site, primary, key), key, version, it.holders)) {
+            if (!isKept(it, versionIn(it.site, primary, key), key, version)) {
                 throw new Violation(
                         "P1",
                         "%s had %s/%s at %s in %s, which was purged, and %s lacks it",
@@ -70,24 +98,30 @@ final class PurgedWrites {
     }
 
     /**
-     * A write that a collection has passed over may be dropped only if the disk that still has it has been lost too, or its node
-     * removed, or if too many disks were lost once more since the table began to collect.
+     * Whether the write is where it should be, or its site has lost it since. One that a collection has passed over must be saved for an
+     * operator. That is enough only if the disk that has it has been lost too, or its node removed, or if the write was lost once more since the table began to collect.
      */
-    boolean isKept(String table, Optional<Version> held, Key key, Version write, List<Member> holders) {
-        return checker.history(table).accountsFor(held, key, write)
-                || (held.isEmpty()
-                        && mayBePassedOver(table, write)
-                        && (checker.erasures().hasHadExcessSinceCollecting(table)
-                                || holders.stream()
+    boolean isKept(Held by, Optional<Version> found, Key key, Version write) {
+        String table = by.owner.table();
+        History history = checker.history(table);
+        return history.accountsFor(found, key, write)
+                || checker.excuses()
+                        .lossesOf(table, key, write)
+                        .anyMatch(it -> it.number() >= by.mark && it.site() == by.site && it.took(key, write))
+                || (found.isEmpty()
+                        && mayBePassedOver(table, key, write)
+                        && history.documentOf(write).map(doubted::contains).orElse(true)
+                        && (checker.erasures().isLostSinceCollecting(table, key, write)
+                                || by.holders.stream()
                                         .anyMatch(it -> it.folder().replacements() > 0
                                                 || checker.erasures().isRemoved(it.node()))));
     }
 
-    /** Whether a collection may have gone on without the write: its site was retired, or more disks were lost than a group survives. */
-    boolean mayBePassedOver(String table, Version write) {
+    /** Whether a collection may have gone on without the write: its site was retired, or lost more of its disks than a group survives. */
+    private boolean mayBePassedOver(String table, Key key, Version write) {
         History history = checker.history(table);
         return history.isBelowFloor(write)
-                && (checker.excessesOf(table) > 0
+                && (checker.excuses().lossesOf(table, key, write).findAny().isPresent()
                         || history.sitesThatAcknowledged(write).allMatch(world.backend()::isFenced));
     }
 

@@ -8,6 +8,7 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.rounds.Change;
+import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.rounds.RequestId;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Key;
@@ -22,6 +23,7 @@ import dev.decant.sim.check.KeyRequest.Wish;
 import dev.decant.sim.nodes.Trio;
 import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Group;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -43,10 +45,9 @@ public final class RoundClient {
     private final World world;
     private final Map<Name, RoundHistory> histories = new LinkedHashMap<>();
 
-    /** Since when a site may have lost more of a table, or of its ballots, than it can survive. */
-    private final Map<String, Long> excusedSince = new HashMap<>();
+    /** By site, since when two old disks may have taken its ballots back unnoticed, or it has been without a catalog for good. */
+    private final Map<Integer, Long> excusedSince = new HashMap<>();
 
-    private long allExcusedSince = Long.MAX_VALUE;
     private long reservations;
 
     /** A request whose tries may go to any server of its site, at any time. */
@@ -60,14 +61,14 @@ public final class RoundClient {
         world.nodes().trios().listen(new Trios.Listener() {
             @Override
             public void isBeyondTheLimit(Trio trio) {
-                long now = world.timeline().now();
-                allExcusedSince = (Group.isOfBallots(trio.group()) && trio.hasOldDisk())
-                                || world.backend().isAbandoned(trio.site())
-                        ? Math.min(allExcusedSince, now)
-                        : allExcusedSince;
-                checker.tables().stream()
-                        .filter(it -> checker.excessesOf(it) > 0)
-                        .forEach(it -> excusedSince.putIfAbsent(it, now));
+                if ((Group.isOfBallots(trio.group()) && trio.hasOldDisk())
+                        || world.backend().isAbandoned(trio.site())) {
+                    world.nodes()
+                            .guests()
+                            .usersOf(trio)
+                            .forEach(site -> excusedSince.putIfAbsent(
+                                    site, world.timeline().now()));
+                }
             }
         });
     }
@@ -202,11 +203,30 @@ public final class RoundClient {
 
     public void check() {
         histories.forEach((name, history) -> checker.paths()
-                .merge(
-                        "round-answers-checked",
-                        (long) history.check(Math.min(
-                                allExcusedSince, excusedSince.getOrDefault(name.table.name(), Long.MAX_VALUE))),
-                        Long::sum));
+                .merge("round-answers-checked", (long) history.check(site -> excusedSince(name, site)), Long::sum));
+    }
+
+    /** Or since when the site has lost more disks with the key than it survives. */
+    private long excusedSince(Name name, int site) {
+        return checker.excuses()
+                .lossesOf(name.table.name())
+                .filter(it -> it.site() == site
+                        && (it.isOfHost()
+                                || it.had().keySet().stream()
+                                        .anyMatch(key -> key.text().equals(name.key.text()))))
+                .map(Excuses.Loss::nanos)
+                .reduce(excusedSince.getOrDefault(site, Long.MAX_VALUE), Math::min);
+    }
+
+    void expectService(SimulatedProcess<ServerRole> server, TableRef table) {
+        for (Verb verb : List.of(Verb.PUT, Verb.PATCH, Verb.GET, Verb.DELETE)) {
+            Told told = world.await(send(
+                    server, new Name(table, key(server.toString())), new Wish(verb, Condition.ALWAYS, Duration.ZERO)));
+            if (told.status() != Status.OK) {
+                throw new Violation(
+                        "availability", "after the recovery, a %s of %s at %s is told %s", verb, table, server, told);
+            }
+        }
     }
 
     /** What keeps these servers' sites from showing the same of every key, with no document left to expire. Empty if nothing. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -40,12 +41,18 @@ public final class RoundHistory {
 
     /** Judges the answers that came before then, and gives their number. A later answer says nothing about them either. */
     public int check(long untilNanos) {
-        RoundHistory earlier = new RoundHistory(name, clockRate);
-        all.forEach(it -> earlier.all.add(it.asOf(untilNanos)));
-        return earlier.checkAll();
+        return check(site -> untilNanos);
     }
 
-    private int checkAll() {
+    /** The same, with a time for each site. A text is made by all sites, so it is judged only until the first of those. */
+    int check(IntToLongFunction untilNanos) {
+        RoundHistory earlier = new RoundHistory(name, clockRate);
+        Map<Integer, Long> until = new HashMap<>();
+        all.forEach(it -> earlier.all.add(it.asOf(until.computeIfAbsent(it.site, untilNanos::applyAsLong))));
+        return earlier.checkAll(until.values().stream().reduce(Long.MAX_VALUE, Math::min));
+    }
+
+    private int checkAll(long textsUntil) {
         List<KeyRequest> answered =
                 all.stream().filter(it -> it.told.status() != Status.UNKNOWN).toList();
         Map<String, String> documents = new HashMap<>();
@@ -60,7 +67,7 @@ public final class RoundHistory {
             if (it.isOk()) {
                 checkOrder(it, before);
                 checkWinner(it, inSite, before);
-                if (it.is(Verb.GET)) {
+                if (it.is(Verb.GET) && it.ended < textsUntil) {
                     require(
                             documents
                                     .computeIfAbsent(it.told.version(), first -> it.told.document())

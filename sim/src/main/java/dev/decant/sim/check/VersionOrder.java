@@ -29,7 +29,7 @@ final class VersionOrder {
     private record Register(int site, String table, int incarnation, Key key) {}
 
     /** A row as a server first sent it. Its version was chosen no later. */
-    private record Sent(Row row, long nanos, long excesses) {
+    private record Sent(Row row, long nanos, int mark) {
         String document() {
             return UTF_8.decode(row.document()).toString();
         }
@@ -62,7 +62,9 @@ final class VersionOrder {
                 .values()) {
             if (earlier.row.version().compareTo(version) > 0
                     && settledAt(earlier) <= began
-                    && earlier.excesses == checker.excessesOf(table, site)
+                    && checker.excuses()
+                            .lossesOf(table)
+                            .noneMatch(it -> it.number() >= earlier.mark && it.site() == site && it.isInGroupOf(key))
                     && haveClocksSufficed(site, table, beganAt.getOrDefault(earlier.document(), 0L))) {
                 throw new Violation(
                         "versions",
@@ -115,7 +117,10 @@ final class VersionOrder {
                                     it -> new TreeMap<>())
                             .putIfAbsent(
                                     row.version(),
-                                    new Sent(row, world.timeline().now(), checker.excessesOf(owner.table(), site)));
+                                    new Sent(
+                                            row,
+                                            world.timeline().now(),
+                                            checker.excuses().mark()));
                 }
             }
         }

@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -46,6 +47,15 @@ public record DiskImage(ByteTree rows, ByteTree log, ByteTree state, long syncs)
     /** A bare claim is no row to a client. */
     public Optional<Row> row(Shard shard, Key key) {
         return ReplicaSnapshot.rowOf(this, shard, key).filter(row -> row.micros() >= 0);
+    }
+
+    /** Of a damaged folder, in which a row's head may have outlived its document. */
+    public Optional<Row> wholeRow(Shard shard, Key key) {
+        try {
+            return row(shard, key);
+        } catch (Unavailable documentIsMissing) {
+            return Optional.empty();
+        }
     }
 
     Optional<Row> loggedRow(Shard shard, Key key) {

@@ -1,5 +1,7 @@
 package dev.decant.sim.nodes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.format.ReplicaId;
@@ -18,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One machine's disk, through all the runs of its node. */
 public final class Drive {
@@ -33,6 +36,13 @@ public final class Drive {
         /** By its own node. */
         default void thrownAway(Folder folder, DiskImage before) {}
 
+        /** The result is told when the folder is deleted from {@code aside/}. */
+        default Runnable setAside(Folder folder, DiskImage readable) {
+            return () -> {};
+        }
+
+        default void doubted(Drive drive, String name, String content) {}
+
         /** A fault is about to take something that was synced. */
         default void losing(Folder folder) {}
 
@@ -47,11 +57,13 @@ public final class Drive {
     private static final class Aside {
         final ReplicaId replica;
         final Wreck wreck;
+        final Runnable onDeletion;
         int readErrors;
         boolean isSpare = true;
         boolean isKept;
 
-        Aside(ReplicaId replica, Wreck wreck) {
+        Aside(ReplicaId replica, Wreck wreck, Runnable onDeletion) {
+            this.onDeletion = onDeletion;
             this.replica = replica;
             this.wreck = wreck;
             this.readErrors = wreck.readErrors();
@@ -154,8 +166,19 @@ public final class Drive {
 
     /** As an operator does with the folders and documents that the node has said it keeps. */
     void removeKept() {
-        aside.removeIf(it -> it.isKept);
         doubted.clear();
+        aside.stream().filter(it -> it.isKept).toList().forEach(this::remove);
+    }
+
+    private void remove(Aside folder) {
+        if (aside.remove(folder)) {
+            folder.onDeletion.run();
+        }
+    }
+
+    /** What can be read of the folders in {@code aside/}. */
+    public Stream<DiskImage> remains() {
+        return aside.stream().map(it -> it.wreck.shown());
     }
 
     /** Gives an action that puts back what the machine's memory says of its folders now. */
@@ -217,7 +240,8 @@ public final class Drive {
             return soon().thenRun(() -> Optional.ofNullable(folders.get(replica))
                     .map(this::closed)
                     .ifPresent(folder -> {
-                        aside.add(new Aside(replica, folder.readable()));
+                        Wreck wreck = folder.readable();
+                        aside.add(new Aside(replica, wreck, watcher.setAside(folder, wreck.shown())));
                         folder.clear();
                     }));
         }
@@ -266,7 +290,7 @@ public final class Drive {
 
                         @Override
                         public CompletableFuture<Void> delete() {
-                            return soon().thenRun(() -> aside.remove(found));
+                            return soon().thenRun(() -> remove(found));
                         }
                     })
                     .toList());
@@ -322,6 +346,7 @@ public final class Drive {
                     throw new DiskFailure(DiskFailure.Kind.PASSING, "the disk is full", null);
                 }
                 doubted.add(name);
+                watcher.doubted(Drive.this, name, new String(content, UTF_8));
             });
         }
 

@@ -4,6 +4,9 @@ import static java.time.Duration.ofSeconds;
 
 import dev.decant.mover.nodes.DeadMachines;
 import dev.decant.mover.nodes.NodeChanges;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.Bugs;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -163,7 +166,11 @@ public final class StoreOperator {
     public CompletableFuture<NodeChanges.Change> order(
             SimulatedNode node, Function<NodeChanges, CompletableFuture<NodeChanges.Change>> check) {
         NodeChanges changes = new NodeChanges(clientIn(node.site()));
-        return check.apply(changes).thenCompose(changes::order);
+        return check.apply(changes).thenCompose(changes::order).whenComplete((change, failure) -> {
+            if (failure != null && !(Async.cause(failure) instanceof RequestRefused)) {
+                Bugs.reportIfBug(failure);
+            }
+        });
     }
 
     public StoreClient clientIn(int site) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,10 @@ public final class Trio {
     private final List<Member> members = new ArrayList<>();
     private final List<Witness> witnesses = new ArrayList<>();
     private final Set<Member> emptied = new HashSet<>();
+
+    /** Its disks as they were before each loss, until all have joined again. */
+    private final List<DiskImage> beforeLosses = new ArrayList<>();
+
     private boolean isBroken;
 
     private boolean hasVoted;
@@ -101,6 +106,25 @@ public final class Trio {
         return members.stream().flatMap(it -> it.row(shard, key).stream()).reduce(Row::merge);
     }
 
+    /** Each key's greatest version on any of its disks, now or before the losses that it has yet to make good. */
+    public Map<Key, Version> had(Shard shard) {
+        Map<Key, Version> had = new TreeMap<>();
+        Stream.concat(
+                        beforeLosses.stream(),
+                        members.stream().map(it -> it.folder().image()))
+                .flatMap(disk -> disk.rows(shard, shard.range()).stream())
+                .forEach(row -> had.merge(row.key(), row.version(), BinaryOperator.maxBy(Comparator.naturalOrder())));
+        return had;
+    }
+
+    /** On the disks that stand for its seats. */
+    Optional<Row> onAnySeat(Shard shard, Key key) {
+        return members.stream()
+                .filter(it -> it.isAdmitted && !isSuperseded(it))
+                .flatMap(it -> it.row(shard, key).stream())
+                .reduce(Row::merge);
+    }
+
     /** A replaced replica's folder is left out, as no read reaches it. */
     public List<Row> visible(Shard shard, HashRange range) {
         Map<Key, Row> merged = new TreeMap<>();
@@ -149,7 +173,7 @@ public final class Trio {
                                 (orTheRemoved ? it.node().isOut() : it.node().isDead()) && !isSuperseded(it));
     }
 
-    boolean isReadable(Shard shard) {
+    public boolean isReadable(Shard shard) {
         return !servingQuorums(shard).isEmpty();
     }
 
@@ -174,6 +198,10 @@ public final class Trio {
         }
     }
 
+    void noteDisks() {
+        members.forEach(it -> beforeLosses.add(it.folder().image()));
+    }
+
     void lost(Member member) {
         member.hasLostData = true;
         if (member.folder().image().equals(DiskImage.EMPTY)) {
@@ -194,7 +222,10 @@ public final class Trio {
         member.isAdmitted = true;
         member.owesJoin = false;
         hasVoted = true;
-        isBroken &= members.stream().anyMatch(it -> it.hasLostData && !isSuperseded(it));
+        if (members.stream().noneMatch(it -> it.hasLostData && !isSuperseded(it))) {
+            isBroken = false;
+            beforeLosses.clear();
+        }
     }
 
     private List<Pair> servingQuorums(Shard shard) {

@@ -41,6 +41,14 @@ public final class Trios implements Drive.Watcher {
         /** A node has deleted rows that the disk had before. */
         default void erased(Member member, Shard shard, DiskImage before) {}
 
+        /** Its folder is now in {@code aside/}. The result is told when that is deleted, by its node or by an operator. */
+        default Runnable setAside(Member member, DiskImage readable) {
+            return () -> {};
+        }
+
+        /** A node has saved this file in {@code doubted/}. */
+        default void doubted(SimulatedNode node, String name, String content) {}
+
         /** Told of each broken trio, at each loss of a disk or a site. */
         default void isBeyondTheLimit(Trio trio) {}
     }
@@ -86,7 +94,7 @@ public final class Trios implements Drive.Watcher {
         Stream<Version> elsewhere = ofGroup(broken.group())
                 .filter(it -> !store.isFenced(it.site()))
                 .flatMap(it -> it.durable(shard, key).stream());
-        return Stream.concat(broken.onAnyDisk(shard, key).map(Row::version).stream(), elsewhere)
+        return Stream.concat(broken.onAnySeat(shard, key).map(Row::version).stream(), elsewhere)
                 .max(Comparator.naturalOrder());
     }
 
@@ -191,6 +199,19 @@ public final class Trios implements Drive.Watcher {
     }
 
     @Override
+    public Runnable setAside(Folder folder, DiskImage readable) {
+        List<Runnable> checks = listeners.stream()
+                .map(it -> it.setAside(requireNonNull(members.get(folder)), readable))
+                .toList();
+        return () -> checks.forEach(Runnable::run);
+    }
+
+    @Override
+    public void doubted(Drive drive, String name, String content) {
+        listeners.forEach(it -> it.doubted(store.node(drive.toString()), name, content));
+    }
+
+    @Override
     public void changed(Folder folder, ShardRecord now, DiskImage before) {
         if (Group.isCatalog(now.shard().group()) || now.state() == ShardState.UNFILLED) {
             return;
@@ -218,6 +239,7 @@ public final class Trios implements Drive.Watcher {
     @Override
     public void losing(Folder folder) {
         ofGroup(folder.replica().group()).forEach(Trio::noteDurable);
+        of(requireNonNull(members.get(folder))).noteDisks();
     }
 
     @Override

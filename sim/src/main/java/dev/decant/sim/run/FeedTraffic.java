@@ -1,7 +1,6 @@
 package dev.decant.sim.run;
 
 import dev.decant.protocol.row.Storage;
-import dev.decant.protocol.support.Async;
 import dev.decant.sim.World;
 import dev.decant.sim.check.ErasureChecker;
 import dev.decant.sim.check.FeedConsumer;
@@ -47,11 +46,11 @@ final class FeedTraffic {
         ending.eventually("erased", () -> {
             String complaint = erasures.unfinished(primaries);
             if (!complaint.isEmpty()) {
-                // A feed that has expired acknowledges nothing any more, and its consumer is told to delete it.
-                consumers.forEach(it -> Async.bestEffort(it.hasFeed() ? it.drain() : it.delete()));
+                consumers.stream().filter(FeedConsumer::hasFeed).forEach(FeedConsumer::drain);
             }
             return complaint;
         });
+        consumers.forEach(FeedConsumer::expectService);
     }
 
     private void keepReading(FeedConsumer consumer, Duration longestGap) {

@@ -102,7 +102,11 @@ final class Nemesis {
     }
 
     private void suspend() {
-        anyMachine().suspend(aWhile());
+        if (random.chance(0.5)) {
+            anyMachine().suspend(aWhile());
+        } else {
+            anyMachine().freeze(aWhile());
+        }
     }
 
     private void crash() {

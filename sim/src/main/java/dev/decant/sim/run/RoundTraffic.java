@@ -79,11 +79,11 @@ final class RoundTraffic {
     private void write(
             List<SimulatedProcess<ServerRole>> servers, String table, Key key, Wish wish, KeyRequest.Told read) {
         if (random.chance(0.4)) {
-            client.send(random.pick(servers), table, key, wish)
+            SimulatedProcess<ServerRole> server = random.pick(servers);
+            boolean isServed = read.status() != KeyRequest.Status.UNKNOWN && deployment.hasJoined(server);
+            client.send(server, table, key, wish)
                     .thenAccept(told -> deployment.world().check(() -> {
-                        if (told.status() == KeyRequest.Status.UNKNOWN
-                                && read.status() != KeyRequest.Status.UNKNOWN
-                                && !mayFail.test(table)) {
+                        if (told.status() == KeyRequest.Status.UNKNOWN && isServed && !mayFail.test(table)) {
                             throw new Violation("availability", "%s of %s/%s failed", wish, table, key.text());
                         }
                     }));
