@@ -51,6 +51,11 @@ public record ShardRecord(
                 : sealedAt.filter(it -> state == ShardState.SEALED).orElse(LogVector.EMPTY);
     }
 
+    /** The same for its logged rows alone, which an unfilled shard takes too. */
+    public LogVector loggedUpTo(LogVector vector) {
+        return state.isSealed() ? rowsUpTo(vector) : vector;
+    }
+
     /** All that the shard has on a replica with this vector. It means nothing once the shard is sealed. */
     public Lineage mark(LogVector vector) {
         return lineage.raise(shard.storage(), vector);

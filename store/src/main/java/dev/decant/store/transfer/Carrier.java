@@ -154,7 +154,8 @@ final class Carrier {
         LogVector since = kept.of(from.storage(), shared);
         if (isAccountedFor(run.shard(from), shared, kept) && since.covers(run.lastLogged(from))) {
             return CompletableFuture.completedFuture(new Carried(
-                    Outcome.DONE, vouchersOf(carry, run.shard(from).rowsUpTo(run.vector()), quorum, LogVector.EMPTY)));
+                    Outcome.DONE,
+                    vouchersOf(carry, run.shard(from).loggedUpTo(run.vector()), quorum, LogVector.EMPTY)));
         }
         Lineage had = quorum.stream().map(it -> it.body().whole()).reduce(Lineage.NONE, Lineage::raise);
         return bench.withSnapshot(snapshot -> {
@@ -180,7 +181,7 @@ final class Carrier {
                     })
                     .thenApply(done -> new Carried(
                             handover.outcome(),
-                            vouchersOf(carry, shard.rowsUpTo(snapshot.vector()), quorum, handover.keeperHad())));
+                            vouchersOf(carry, shard.loggedUpTo(snapshot.vector()), quorum, handover.keeperHad())));
         });
     }
 

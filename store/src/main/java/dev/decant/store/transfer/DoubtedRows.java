@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves the documents that a replica's last carry leaves out, if they may be a write's last copy. One that the keeper's lineage or a
+ * Saves the documents that a replica's last carry leaves out, if they may be a write's last copy. One that a list, the keeper's lineage or a
  * {@link Voucher} accounts for was in the table, and so has been deleted since. Any other can be neither served nor destroyed.
  */
 final class DoubtedRows {
@@ -32,6 +32,7 @@ final class DoubtedRows {
     private final ReplicaSnapshot snapshot;
     private final TransferCalls.Carry carry;
     private final Shard keeper;
+    private @Nullable CompletableFuture<LateRows.Judge> lists;
     private @Nullable CompletableFuture<Predicate<Glance>> inDoubt;
 
     DoubtedRows(Workbench bench, ReplicaSnapshot snapshot, TransferCalls.Carry carry, Shard keeper) {
@@ -48,11 +49,18 @@ final class DoubtedRows {
         if (documents.isEmpty() || !carry.vouches()) {
             return Async.done();
         }
+        if (lists == null) {
+            lists = new LateRows(bench, snapshot, carry).judgeByLists();
+        }
+        return lists.thenCompose(it -> it.apply(documents)).thenCompose(this::keepUnlisted);
+    }
+
+    private CompletableFuture<Void> keepUnlisted(List<Row> documents) {
+        if (documents.isEmpty()) {
+            return Async.done();
+        }
         if (inDoubt == null) {
-            inDoubt = new LateRows(bench, snapshot, carry)
-                    .isCertain()
-                    .thenCompose(isCertain ->
-                            isCertain ? CompletableFuture.<Predicate<Glance>>completedFuture(row -> false) : unheard());
+            inDoubt = unheard();
         }
         return inDoubt.thenCompose(is -> save(
                 documents.stream().filter(it -> is.test(new Glance.Whole(it))).toList()));

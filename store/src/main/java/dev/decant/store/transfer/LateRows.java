@@ -53,11 +53,13 @@ final class LateRows {
         });
     }
 
-    /** Whether lists speak for every collection, so that a row which is not spared is known to have been deleted. */
-    CompletableFuture<Boolean> isCertain() {
+    /** By the lists alone, so that a row which it does not spare is known to have been deleted. */
+    CompletableFuture<Judge> judgeByLists() {
         return notes.read()
-                .thenApply(all -> unnotedFloor(floor, all) == 0
-                        && sinceThisCopy(all).stream().allMatch(CollectionNotes.Note::hasList));
+                .thenApply(all -> sinceThisCopy(all).stream()
+                        .filter(CollectionNotes.Note::hasList)
+                        .<Judge>map(it -> notes.listOf(it)::unlisted)
+                        .reduce(keeping(row -> true), LateRows::both));
     }
 
     private List<CollectionNotes.Note> sinceThisCopy(List<CollectionNotes.Note> all) {

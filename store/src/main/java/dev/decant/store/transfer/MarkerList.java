@@ -90,6 +90,15 @@ record MarkerList(MetadataStore metadata, String target, long id) {
 
     /** Those of the rows that no listed marker speaks against. None if the list has been dropped meanwhile. */
     CompletableFuture<List<Row>> spared(List<Row> rows) {
+        return strikeFrom(rows, List.of());
+    }
+
+    /** The same, but all of them if the list is not whole. */
+    CompletableFuture<List<Row>> unlisted(List<Row> rows) {
+        return strikeFrom(rows, rows);
+    }
+
+    private CompletableFuture<List<Row>> strikeFrom(List<Row> rows, List<Row> unlessWhole) {
         LongSummaryStatistics hashes =
                 rows.stream().mapToLong(it -> it.key().hash()).summaryStatistics();
         Map<Long, List<Row>> left = rows.stream()
@@ -112,7 +121,7 @@ record MarkerList(MetadataStore metadata, String target, long id) {
                         })
                 .thenApply(read -> reached[0] > hashes.getMax()
                         ? left.values().stream().flatMap(List::stream).toList()
-                        : List.of());
+                        : unlessWhole);
     }
 
     /** A later deletion goes too. It would only bring the key back to the disks. */
