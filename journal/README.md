@@ -783,3 +783,81 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [2742](2742-reads-of-feeds-had-no-bounds.md) Reads of feeds waited, and were kept, without a bound.
 - [2743](2743-first-batches-escaped-a-rate.md) A token's first batches escaped its rate.
 - [2760](2760-erased-rows-that-came-back.md) Erased rows of the catalog that came back.
+- [2800](2800-a-last-copy-was-purged-unsaved.md) A write's last copy was purged unsaved.
+- [2801](2801-erased-with-documents-in-doubted.md) A move said `erased` with its documents in `doubted/`.
+- [2802](2802-a-lost-tail-before-an-ingest.md) A log that lost its tail before an ingest passed for an old disk (K24).
+- [2803](2803-a-rotten-version-won-every-merge.md) A row whose version had rotted upwards won every merge (K23).
+- [2804](2804-a-restart-hid-a-resumed-machine.md) A restart hid a resumed machine (K19).
+- [2805](2805-a-spare-folder-hid-a-last-copy.md) A folder beside two voters hid a last copy.
+- [2806](2806-a-found-disk-waited-for-a-repair.md) A found disk's rows waited for a repair.
+- [2807](2807-a-half-clone-shut-its-site.md) A half clone shut its site for good.
+- [2808](2808-evidence-of-old-disks-was-ignored.md) Evidence of old disks was ignored (K16, K17).
+- [2809](2809-a-killed-predecessor-could-not-stand-in.md) A predecessor that was killed could not stand in (K39).
+- [2810](2810-tests-for-earlier-fixes.md) Tests for earlier fixes, and waits that stay.
+- [2811](2811-grown-documents-stalled-a-purge.md) Grown documents stalled a purge.
+- [2812](2812-a-hold-stopped-a-rebuild.md) A hold stopped a rebuilding.
+- [2840](2840-at-least-after-a-loss.md) After any loss, `atLeast` of a collected deletion got 503 for good.
+- [2841](2841-an-unreadable-table-held-up-a-feed.md) An unreadable table held up its group's other changes.
+- [2842](2842-a-late-creation-revived-a-feed.md) A late try of a creation revived a deleted feed.
+- [2843](2843-a-new-site-repeated-acknowledged-changes.md) A new site made feeds repeat a whole table.
+- [2844](2844-one-key-held-up-a-tables-expiry.md) One key held up its table's expiry.
+- [2845](2845-tests-for-earlier-fixes.md) Tests for four earlier fixes.
+- [2846](2846-plain-writes-as-rounds.md) Plain writes as rounds.
+- [2847](2847-a-row-outlives-its-ballots.md) A row can outlive its ballots.
+- [2848](2848-removed-names-and-short-logs.md) Removed names, and logs that end early.
+- [2849](2849-two-old-seeds.md) Old seeds that nobody traced.
+- [2880](2880-large-gets-passed-their-turn-by.md) Gets of large documents passed their turn by.
+- [2881](2881-a-full-primary-refused-reads-amid-a-move.md) A full primary refused reads amid a move.
+- [2882](2882-comparisons-outlived-their-streams.md) Comparisons outlived their streams.
+- [2883](2883-a-long-cut-healed-one-shard-at-a-time.md) A long cut healed one shard at a time.
+- [2884](2884-many-purges-ended-all-nodes.md) Many purges ended all nodes.
+- [2885](2885-three-things-that-a-lag-stopped.md) Three things that a lasting lag stopped.
+- [2886](2886-an-unfilled-replica-seconds.md) A death failed requests while a slow node lacked a fill.
+- [2887](2887-fills-and-hung-disks-held-memory.md) Fills and hung disks held a node's memory.
+- [2888](2888-a-large-prefix-ignored-the-rate.md) A large prefix ignored the rate.
+- [2889](2889-wake-ups-delayed-a-renewal.md) Wake-ups delayed a lease's renewal.
+- [2890](2890-slow-nodes-played-again.md) Slow nodes played again, and four items that were left.
+- [2920](2920-a-switch-onto-old-disks.md) A switch onto old disks (K18).
+- [2921](2921-a-collected-deletion-came-back.md) A collected deletion came back amid a rollback (K4).
+- [2922](2922-a-retention-ran-through-outages.md) A deleted table's retention ran on through outages (K11).
+- [2923](2923-a-test-of-expiries-was-a-race.md) A test of expiries was a race.
+- [2924](2924-erasures-that-waited-for-ever.md) Erasures that waited for ever (K47, W31).
+- [2925](2925-stuck-moves-blocked-a-batch.md) Moves that stood still blocked their batch (K43).
+- [2926](2926-a-mover-that-started-ran-out-of-heap.md) A mover that started ran out of heap (K42).
+- [2927](2927-a-promotion-did-not-say-why.md) A promotion did not say why it needed its dead source (K37).
+- [2928](2928-what-grows-for-good.md) What still grows for good (K65).
+- [2929](2929-keys-in-a-cut.md) Idempotency keys in a cut have no fix (K22, W17, W32).
+- [2930](2930-a-rollback-in-a-new-site.md) A rollback revived deletions in a new site.
+- [2931](2931-a-drain-just-after-an-add.md) A drain just after an add, on real processes (K70).
+- [2932](2932-a-far-mirror-locked-a-retired-site.md) A far mirror locked a retired site's last writes in.
+- [2960](2960-failed-futures-that-nobody-read.md) Failed futures that nobody read.
+- [2961](2961-the-checkers-excused-too-much.md) The checkers excused too much.
+- [2962](2962-a-survey-went-by-groups-from-before-a-site.md) A survey went by groups from before a site was added.
+- [2963](2963-echoes-of-gaps-never-ended.md) Echoes of gaps never ended.
+- [2964](2964-a-cancelled-mirror-saves-a-deleted-document.md) A cancelled mirror saves a deleted document.
+- [3000](3000-a-frozen-server-read-an-old-copy.md) A frozen server read an old copy.
+- [3001](3001-a-nodes-metrics-took-no-token.md) A node's metrics took no token.
+- [3002](3002-the-doctor-called-every-cluster-healthy.md) The doctor called every cluster healthy.
+- [3003](3003-small-nodes-found-damage-late.md) Small nodes found damage late.
+- [3004](3004-one-silent-table-stopped-a-backup.md) One silent table stopped a backup.
+- [3005](3005-the-doctor-needed-the-catalog.md) The doctor needed the catalog.
+- [3006](3006-one-unanswered-delete-excused-every-404.md) One unanswered delete excused every 404.
+- [3007](3007-a-site-that-an-upgrade-retired-served-on.md) A site that an upgrade retired served on.
+- [3008](3008-two-documents-made-a-table-unmovable.md) Two documents made a table unmovable.
+- [3009](3009-a-site-lost-amid-an-addition.md) A site that was lost amid an addition could not be retired.
+- [3010](3010-mixed-servers-refused-a-feeds-deletion.md) Mixed servers refused a feed's deletion.
+- [3011](3011-the-weakened-promises.md) The weakened promises.
+- [3012](3012-two-drains-amid-a-switch.md) Two drains amid a switch fail reads (open).
+- [3013](3013-reads-beside-an-unfilled-replica.md) Reads beside an unfilled replica reach feeds (open).
+- [3040](3040-feeds-of-earlier-releases-could-not-be-read.md) Feeds of earlier releases could not be read.
+- [3041](3041-storms-that-reached-no-verdict.md) Storms that reached no verdict, or excused too much (K39, K76, K82).
+- [3042](3042-storms-on-a-broken-product.md) Storms on a product that was broken on purpose (K78, K84).
+- [3043](3043-a-give-up-expires-young-reservations.md) A give-up expires young reservations (open).
+- [3044](3044-a-cancel-misses-a-retired-sites-writes.md) A cancel misses a retired site's writes for a moment.
+- [3070](3070-a-removal-diverted-a-table-that-was-created-before-it.md) A removal diverted a table that was created before it.
+- [3100](3100-a-confirmed-switch-needed-its-old-copy.md) A confirmed switch still needed its old copy.
+- [3101](3101-a-hold-kept-a-switched-table-shut.md) A hold kept a switched table shut.
+- [3102](3102-a-guests-proof-died-with-its-host.md) A guest's proof died with its host.
+- [3110](3110-deleted-documents-stalled-an-erasure.md) Deleted documents were doubted, and stalled every erasure.
+- [3120](3120-a-paused-old-server-refused-reservations.md) A paused old server refused new reservations.
+- [3121](3121-a-mended-table-waits-in-a-feed.md) A mended table waits in a feed.
