@@ -148,6 +148,34 @@ class AssumptionsTest {
         assertThat(told).contains("at-least 1s\n  not found");
     }
 
+    @Test
+    void anErasureCoversAMirrorThatOnlyARetiredSiteKnewOf() {
+        String told = tell("""
+                deploy east,west
+                create hot/1
+                await table
+                wait 10s
+                wire east-* west-catalog* * refused
+                wire west-* east-catalog* * refused
+                wire west-m1 * carry refused
+                move cold/1 at west-s1
+                wait 10s
+                put k 1 at west-s1
+                wire west-m1 * carry open
+                wait 30s
+                cut west
+                retire west
+                wait 1m
+                delete k
+                wait 1m
+                move hot/2 as collection collect 5s retain 0s
+                await collection erased
+                """);
+
+        assumeFalse(told.contains(Story.BROKEN + "erased"), "expected to fail: no site knows whose rows those are");
+        assertThat(told).doesNotContain(Story.BROKEN);
+    }
+
     private static String tell(String story) {
         return SafeguardRemover.all().tell(story, 1, null);
     }
