@@ -851,6 +851,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3013](3013-reads-beside-an-unfilled-replica.md) Reads beside an unfilled replica reach feeds (open).
 - [3014](3014-a-retired-sites-mirror-is-never-erased.md) A retired site's mirror is never erased (open).
 - [3015](3015-what-the-further-fixes-cost.md) What the further fixes cost.
+- [3016](3016-tests-ran-an-earlier-versions-jars.md) Tests ran an earlier version's jars.
 - [3040](3040-feeds-of-earlier-releases-could-not-be-read.md) Feeds of earlier releases could not be read.
 - [3041](3041-storms-that-reached-no-verdict.md) Storms that reached no verdict, or excused too much (K39, K76, K82).
 - [3042](3042-storms-on-a-broken-product.md) Storms on a product that was broken on purpose (K78, K84).
