@@ -6,4 +6,4 @@ A review found that this promise had been weakened (W7, K55) when the storage no
 
 **Cost.** Each scrape reads the tokens, which is 75 reads a second in a site of 1,125 nodes. While a site's catalog has no quorum its nodes cannot be scraped, like its servers. A scrape job needs the token before the nodes restart.
 
-**Tests.** `StatusPortTest.anotherMachineReadsTheMetricsOnlyWithAToken` and `MetricsGateTest`. No test calls from a real second machine.
+**Tests.** `StatusPortTest.anotherMachineReadsTheMetricsOnlyWithAToken` and `MetricsGateTest`. The first failed with the check taken out. No test calls from a real second machine.

@@ -6,4 +6,4 @@ A review found (W18) that "three days a terabyte" had become two weeks. A replic
 
 **Cost.** A node's large replicas read up to 4 MB a second together.
 
-**Test.** The rounds in `DamagedFilesTest`. Nothing has run for days.
+**Test.** The rounds in `DamagedFilesTest`, which failed with two weeks put back. Nothing has run for days.

@@ -6,4 +6,4 @@ A review found this in the scenarios' checker (K83). Once a delete of a key had 
 
 A lost write that is overwritten before anybody reads the key still passes. No answer differs then.
 
-**Test.** `CheckerTest.anUnansweredDeleteTakesADocumentOnlyOnce`.
+**Test.** `CheckerTest.anUnansweredDeleteTakesADocumentOnlyOnce`, which failed with the old checker.

@@ -8,7 +8,7 @@ const JARS = `${dir}/lib/this-release`, MOVERS_PORT = 8280, PATCH = {'content-ty
 
 /** The process's next start is on this checkout's jars, with the configuration that the earlier release wrote. */
 function install(p) {
-  if (!fs.existsSync(JARS)) execFileSync('bash', ['-c', 'mkdir "$0" && cp cli/target/lib/*.jar "$0" && cp */target/decant-*[0-9].jar "$0"', JARS]);
+  if (!fs.existsSync(JARS)) execFileSync('bash', ['-c', 'mkdir "$0" && cp cli/target/lib/*.jar "$0" && cp */target/decant-*-"$(./decant --version | cut -d" " -f2)".jar "$0"', JARS]);
   const file = `${dir}/conf/${p.name}/java.args`, words = fs.readFileSync(file, 'utf8').split('\n');
   words[words.indexOf('-cp') + 1] = fs.readdirSync(JARS).map(jar => `${JARS}/${jar}`).join(':');
   fs.writeFileSync(file, words.join('\n'));

@@ -19,7 +19,7 @@ mkdir -p "$dir"/{opt-old/lib/node,opt-new/lib}
 ln -s "$old"/*/target/decant-*[0-9].jar "$old"/cli/target/lib/* "$dir/opt-old/lib/" 2>/dev/null
 rm "$dir"/opt-old/lib/decant-node-*
 ln -s "$old"/{protocol,os,budget,bulk,node}/target/decant-*[0-9].jar "$old"/node/target/lib/* "$dir/opt-old/lib/node/" 2>/dev/null
-ln -s "$PWD"/*/target/decant-*[0-9].jar "$PWD"/cli/target/lib/* "$dir/opt-new/lib/" 2>/dev/null
+ln -s "$PWD"/*/target/decant-*-"$(./decant --version | cut -d' ' -f2)".jar "$PWD"/cli/target/lib/* "$dir/opt-new/lib/" 2>/dev/null
 
 # topology NODE_NUMBER RELEASE RING
 topology() {

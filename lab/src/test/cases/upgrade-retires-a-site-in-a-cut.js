@@ -24,14 +24,18 @@ probe('upgrade-retires-a-site-in-a-cut', async () => {
   await sleep(11);
   for (const request of [['PUT', `${emptied}/docs/k`, {}], ['GET', `${emptied}/docs/before`], ['GET', emptied]]) same((await call(east, ...request)).status, 503, `${request[0]} ${request[1]} on a new server`);
 
+  same((await answer(east, 'PUT', `${table}/docs/amid`, {})).status, 200, 'a write in the cut');
+  same((await answer(west, 'DELETE', `${table}/docs/amid`)).status, 200, 'its deletion beyond the cut');
   const run = upgrade('--dir', dir, '--retire', west.site, '--yes');
   await run.says(/Still old: holder$/);
   await answer(east, 'PUT', `${table}/docs/after`, {});
-  await answer(west, 'DELETE', `${table}/docs/after`);
+  // A command reaches every site in spite of a cut, so the west may have been told already.
+  const deletion = await call(west, 'DELETE', `${table}/docs/after`);
+  promise([200, 503].includes(deletion.status), `a deletion in the retired site got ${deletion.status}`);
   decant('cluster', 'heal');
   // Cassandra hands its hints over every ten seconds, once it has seen the peer again.
   await sleep(30);
-  same(Object.keys(await contents(east, table)).sort(), ['after', 'before'], 'the keys of the site that remains');
+  same(Object.keys(await contents(east, table)).sort(), ['after', 'amid', 'before'], 'the keys of the site that remains');
   for (const server of [west, oldInWest]) same((await call(server, 'PUT', `${table}/docs/late`, {})).status, 503, `a write in the retired site, through ${server.url}`);
   oldInWest.signal('SIGTERM');
 
@@ -42,7 +46,7 @@ probe('upgrade-retires-a-site-in-a-cut', async () => {
 
   old.signal('SIGTERM');
   await run.succeeds();
-  same(Object.keys(await contents(east, table)).sort(), ['after', 'before'], 'the keys after the upgrade');
+  same(Object.keys(await contents(east, table)).sort(), ['after', 'amid', 'before'], 'the keys after the upgrade');
   await until(120, 'the table that was made anew is not ready', async () => (await call(east, 'GET', emptied)).json.primary);
   same(await contents(east, emptied), {}, 'the table that was made anew');
 });

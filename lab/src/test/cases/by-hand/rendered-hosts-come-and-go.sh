@@ -15,7 +15,7 @@ trap finish EXIT
 trap 'exit 2' TERM
 ./decant --version >/dev/null || { echo "UNSURE $name: it did not build"; exit 2; }
 mkdir -p "$dir"/{opt/lib,conf}
-ln -s "$PWD"/*/target/decant-*[0-9].jar "$PWD"/cli/target/lib/* "$dir/opt/lib/" 2>/dev/null
+ln -s "$PWD"/*/target/decant-*-"$(./decant --version | cut -d' ' -f2)".jar "$PWD"/cli/target/lib/* "$dir/opt/lib/" 2>/dev/null
 for n in {1..7}; do echo "$net.$n db$n.example"; done >"$dir/hosts"
 echo "127.0.0.1 localhost $HOSTNAME" >>"$dir/hosts"
 export JAVA_TOOL_OPTIONS=-Djdk.net.hosts.file=$dir/hosts DECANT_DIR=$dir/rendered

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,5 +39,23 @@ class LauncherTest {
                 .toList();
 
         assertThat(said).startsWith(Long.toString(process.pid())).contains("-Xlog:disable");
+    }
+
+    @Test
+    void aCheckoutRunsNoJarThatAnEarlierVersionHasLeft() throws IOException {
+        Path script = Files.copy(Path.of("../decant"), dir.resolve("decant"));
+        Files.writeString(dir.resolve("pom.xml"), "<project>\n  <version>0.6.0</version>\n</project>\n");
+        Files.writeString(
+                Files.createDirectories(dir.resolve("cli/src/main/sh")).resolve("decant"),
+                "echo \"$DECANT_CLASS_PATH\"\n");
+        Path built = Files.createDirectories(dir.resolve("store/target"));
+        Files.createFile(built.resolve("decant-store-0.5.0.jar"));
+        Files.createFile(built.resolve("decant-store-0.6.0.jar"));
+        ProcessBuilder launcher = new ProcessBuilder("bash", script.toString());
+        launcher.environment().put("DECANT_BUILT", "1");
+
+        String path = new String(launcher.start().getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(path).contains("decant-store-0.6.0.jar").doesNotContain("decant-store-0.5.0.jar");
     }
 }
