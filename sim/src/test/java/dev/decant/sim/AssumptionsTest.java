@@ -172,7 +172,6 @@ class AssumptionsTest {
                 await collection erased
                 """);
 
-        assumeFalse(told.contains(Story.BROKEN + "erased"), "expected to fail: no site knows whose rows those are");
         assertThat(told).doesNotContain(Story.BROKEN);
     }
 

@@ -2,7 +2,6 @@ package dev.decant.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.Campaign;
 import dev.decant.sim.campaign.Outcome;
@@ -32,14 +31,10 @@ class SeedsTest {
     void everyPromiseHoldsAndEveryRarePathIsTaken() throws Exception {
         Summary summary = run(new Seeds(1, 300));
         assertThat(summary.failures())
-                .filteredOn(it -> it.seed() != 216 || !it.message().startsWith("erased: "))
                 .as("replay with ./decant lab sim --seeds SEED --trace")
                 .isEmpty();
         assertThat(summary.neverReached()).isEmpty();
         assertThat(summary.moves()).isGreaterThan(1_000);
-        assumeTrue(
-                summary.failures().isEmpty(),
-                "expected to fail: seed 216 is AssumptionsTest.anErasureCoversAMirrorThatOnlyARetiredSiteKnewOf");
     }
 
     /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */

@@ -57,7 +57,8 @@ final class AbsentReplicas {
 
     private CompletableFuture<Void> hearAll(
             MoveTask task, TableIncarnation incarnation, Erasures.Job job, Storage source) {
-        EarlierCopies earlier = new EarlierCopies(copies, job);
+        EarlierCopies earlier = new EarlierCopies(
+                copies, job, List.of(source, task.order().target().orElseThrow()));
         return earlier.forEachGroup(known -> !known.isIn(replicas.site())
                 ? Async.done()
                 : earlier.in(known)

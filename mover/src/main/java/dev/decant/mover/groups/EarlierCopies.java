@@ -1,6 +1,7 @@
 package dev.decant.mover.groups;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
@@ -39,7 +40,13 @@ final class EarlierCopies {
     private final Erasures.Job job;
     private final Map<String, CompletableFuture<Optional<StorageOwners.Owner>>> owners = new HashMap<>();
 
-    EarlierCopies(Copies copies, Erasures.Job job) {
+    private final Map<String, CompletableFuture<Boolean>> earlier = new HashMap<>();
+    private final Set<String> strays = new TreeSet<>();
+    private final List<String> ordered;
+
+    /** @param ordered the storages that the table's orders name */
+    EarlierCopies(Copies copies, Erasures.Job job, List<Storage> ordered) {
+        this.ordered = ordered.stream().map(Storage::id).toList();
         this.copies = copies;
         this.replicas = copies.replicas();
         this.store = replicas.store();
@@ -103,7 +110,21 @@ final class EarlierCopies {
      * the move count. A later one may be purged after the feeds were checked, and its log has new patches with roots below the floor.
      */
     CompletableFuture<Found> in(Group group) {
-        return find(group, it -> job.follows(it.shard().storage()));
+        return find(group, it -> earlier.computeIfAbsent(it.shard().storage(), this::isEarlier));
+    }
+
+    private CompletableFuture<Boolean> isEarlier(String storage) {
+        return job.follows(storage) || ordered.contains(storage)
+                ? CompletableFuture.completedFuture(job.follows(storage))
+                : copies.owners()
+                        .orphans()
+                        .sourceOf(storage)
+                        .thenApply(source -> source.filter(job::follows).isPresent());
+    }
+
+    /** Those met so far that may have documents of the table, though no site can say whose they are. Nobody may delete them. */
+    Set<String> strays() {
+        return strays;
     }
 
     /**
@@ -114,8 +135,9 @@ final class EarlierCopies {
     CompletableFuture<Void> requireLaterOnesPurged(Group known, boolean hasEnded) {
         return find(
                         known,
-                        it -> !job.follows(it.shard().storage())
-                                && (hasEnded || it.state().isSealed()))
+                        it -> CompletableFuture.completedFuture(
+                                !job.follows(it.shard().storage())
+                                        && (hasEnded || it.state().isSealed())))
                 .thenCompose(left -> left.shards().isEmpty()
                         ? Async.done()
                         : askEveryReplica(
@@ -155,27 +177,45 @@ final class EarlierCopies {
                         .toList());
     }
 
-    private CompletableFuture<Found> find(Group group, Predicate<TransferCalls.Held> isWanted) {
+    private CompletableFuture<Found> find(
+            Group group, Function<TransferCalls.Held, CompletableFuture<Boolean>> isWanted) {
         return store.quorums()
                 .askAll(group.id(), replicas.site(), ErasureCalls.COPIES, new ErasureCalls.AskCopies(job.table()))
                 .thenCompose(quorum -> {
                     Set<Shard> own = new TreeSet<>();
-                    List<Shard> old = quorum.stream()
-                            .flatMap(it -> it.body().shards().stream())
-                            .filter(isWanted)
-                            .map(TransferCalls.Held::shard)
-                            .toList();
                     return Async.forEach(
-                                    old,
+                                    quorum.stream()
+                                            .flatMap(it -> it.body().shards().stream())
+                                            .toList(),
                                     Copies.SHARDS_AT_ONCE,
-                                    shard -> owners.computeIfAbsent(shard.storage(), copies.owners()::of)
-                                            .thenAccept(owner -> owner.filter(job.owner()::equals)
-                                                    .ifPresent(it -> own.add(shard))))
+                                    held -> isOwn(held)
+                                            .thenCompose(is -> is
+                                                    ? isWanted.apply(held)
+                                                    : CompletableFuture.completedFuture(false))
+                                            .thenApply(is -> is && own.add(held.shard())))
                             .thenApply(sorted -> new Found(
                                     List.copyOf(own),
                                     quorum.stream()
                                             .map(it -> it.body().vector())
                                             .reduce(LogVector.EMPTY, LogVector::raise)));
+                });
+    }
+
+    /** A purged shard of nobody's counts, as its keys may be the table's, and no feed reads them. */
+    private CompletableFuture<Boolean> isOwn(TransferCalls.Held held) {
+        String id = held.shard().storage();
+        if (id.equals(Shard.CATALOG_STORAGE) || Group.isOfBallots(held.shard().group())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return owners.computeIfAbsent(id, first -> copies.owners().findOrAdopt(id, held.provenance()))
+                .thenApply(owner -> {
+                    if (owner.isEmpty()
+                            && held.state() != ShardState.PURGED
+                            && !held.isBlank()
+                            && !ordered.contains(id)) {
+                        strays.add(id);
+                    }
+                    return owner.map(job.owner()::equals).orElse(held.state() == ShardState.PURGED);
                 });
     }
 

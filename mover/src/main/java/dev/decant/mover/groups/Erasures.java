@@ -237,7 +237,7 @@ public final class Erasures {
 
     private CompletableFuture<Void> erase(Job job, List<Storage> remaining, List<String> sites) {
         CollectionBoard board = boardOf(job);
-        SiteErasure work = new SiteErasure(copies, feeds, job, routine::isStarted);
+        SiteErasure work = new SiteErasure(copies, feeds, job, remaining, routine::isStarted);
         return board.read().thenCompose(read -> {
             if (read.hasEnded()) {
                 return close(job);
@@ -324,6 +324,15 @@ public final class Erasures {
                 .thenCompose(hasEnded -> work.wipe(hasEnded))
                 .thenCompose(wiped -> {
                     counted.remove(job);
+                    if (!work.strays().isEmpty()) {
+                        ports.events()
+                                .record(
+                                        Event.MARKERS_KEPT,
+                                        job.table,
+                                        "%s: no site knows whose the storages %s are"
+                                                .formatted(job.target, work.strays()));
+                        return CompletableFuture.completedFuture(true);
+                    }
                     return hasKeptMarkers(job, work, remaining);
                 })
                 .thenApply(hasKept -> hasKept ? Stage.KEPT : Stage.WIPED);

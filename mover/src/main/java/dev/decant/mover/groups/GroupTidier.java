@@ -101,6 +101,7 @@ public final class GroupTidier {
     private final StoreClient store;
     private final Map<ReplicaId, Seen> seen = new HashMap<>();
     private final Set<Purge> purging = new HashSet<>();
+    private final Set<String> adopting = new HashSet<>();
     private final Set<ReplicaId> leftovers = new HashSet<>();
     private final ConcurrencyLimiter purges = new ConcurrencyLimiter(() -> PURGES_AT_ONCE);
     private final SharedRounds<String, Placement, Void> rounds =
@@ -331,7 +332,24 @@ public final class GroupTidier {
                 .computeIfAbsent(held.shard().storage(), copies.owners()::of)
                 .thenCompose(owner -> owner.map(
                                 it -> facts.apply(it.table()).thenCompose(known -> attend(holder, held, it, known)))
-                        .orElseGet(() -> CompletableFuture.completedFuture(false)));
+                        .orElseGet(() -> adoptIfOrphan(held)));
+    }
+
+    /** Only begins it, as that asks every site. */
+    private CompletableFuture<Boolean> adoptIfOrphan(Held held) {
+        String id = held.shard().storage();
+        if (!settings.retiredSites().isEmpty()
+                && !settings.siteRegistry().isRetiredHere()
+                && held.provenance().filter(it -> !it.source().isEmpty()).isPresent()
+                && adopting.add(id)) {
+            Async.whenEnded(copies.owners().findOrAdopt(id, held.provenance()), (owner, failure) -> {
+                adopting.remove(id);
+                if (failure != null) {
+                    PeriodicTask.reportIfBug(ports, id, failure);
+                }
+            });
+        }
+        return CompletableFuture.completedFuture(false);
     }
 
     private CompletableFuture<Boolean> attend(Holder holder, Held held, Owner owner, TableFacts facts) {
@@ -369,17 +387,40 @@ public final class GroupTidier {
                             it -> copies.carryLate(holder, held.shard(), table, it, Copies.sieveOf(table, incarnation)))
                     .thenApply(carried -> live.size() == 1);
         }
-        boolean isPurged =
-                incarnation.orders().stream().anyMatch(it -> it.reached(Step.PURGED) && retires(it.order(), held));
+        boolean isOrdered = incarnation.storages(settings.sites()).stream()
+                .anyMatch(it -> it.id().equals(id));
+        return (isOrdered
+                        ? CompletableFuture.completedFuture(Optional.<String>empty())
+                        : copies.owners().orphans().sourceOf(id))
+                .thenCompose(
+                        source -> source.map(it -> attendToOrphan(holder, held, table, incarnation, keeper.get(), it))
+                                .orElseGet(() -> attendToOldCopy(holder, held, table, incarnation, keeper.get())));
+    }
+
+    /** No step will ever seal it, so it stays due. It goes with its source, as its order may surface until then. */
+    private CompletableFuture<Boolean> attendToOrphan(
+            Holder holder, Held held, String table, TableIncarnation incarnation, Storage keeper, String source) {
+        Optional<Sieve> sieve = Copies.sieveOf(table, incarnation);
+        return isPurged(incarnation, source)
+                ? purge(holder, held, Optional.of(keeper), sieve)
+                : copies.carryLate(holder, held.shard(), table, keeper, sieve).thenApply(carried -> false);
+    }
+
+    private static boolean isPurged(TableIncarnation incarnation, String storage) {
+        return incarnation.orders().stream().anyMatch(it -> it.reached(Step.PURGED) && retires(it.order(), storage));
+    }
+
+    private CompletableFuture<Boolean> attendToOldCopy(
+            Holder holder, Held held, String table, TableIncarnation incarnation, Storage keeper) {
+        boolean isPurged = isPurged(incarnation, held.shard().storage());
         // The steps see to a mirror, and its purge to one that was cut short.
         boolean isMirror = incarnation.top().rank().made(idOnly(held))
                 || (isPurged && held.table().isEmpty());
         return (isMirror || !Safeguard.LATE_CARRY.holds()
                         ? Async.done()
-                        : copies.carryLate(
-                                holder, held.shard(), table, keeper.get(), Copies.sieveOf(table, incarnation)))
+                        : copies.carryLate(holder, held.shard(), table, keeper, Copies.sieveOf(table, incarnation)))
                 .thenCompose(carried -> isPurged
-                        ? purge(holder, held, keeper, Copies.sieveOf(table, incarnation))
+                        ? purge(holder, held, Optional.of(keeper), Copies.sieveOf(table, incarnation))
                         : CompletableFuture.completedFuture(true));
     }
 
@@ -408,11 +449,11 @@ public final class GroupTidier {
     }
 
     /** As {@link Order#retires}, for a storage whose own order may have been pruned. */
-    private static boolean retires(Order order, Held held) {
-        return order.rank().isAboveMakerOf(idOnly(held))
+    private static boolean retires(Order order, String storage) {
+        return order.rank().isAboveMakerOf(new Storage(storage, "", 1))
                 && Stream.concat(
                                 order.target().stream(), order.spared().stream().map(Order.Spared::storage))
-                        .noneMatch(it -> it.id().equals(held.shard().storage()));
+                        .noneMatch(it -> it.id().equals(storage));
     }
 
     private static Storage idOnly(Held held) {

@@ -17,6 +17,7 @@ import dev.decant.store.transfer.TransferCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -32,8 +33,13 @@ final class SiteErasure {
     private final BooleanSupplier wanted;
     private final EarlierCopies earlier;
 
-    SiteErasure(Copies copies, Erasures.FeedPositions feeds, Erasures.Job job, BooleanSupplier wanted) {
-        this.earlier = new EarlierCopies(copies, job);
+    SiteErasure(
+            Copies copies,
+            Erasures.FeedPositions feeds,
+            Erasures.Job job,
+            List<Storage> remaining,
+            BooleanSupplier wanted) {
+        this.earlier = new EarlierCopies(copies, job, remaining);
         this.replicas = copies.replicas();
         this.store = replicas.store();
         this.feeds = feeds;
@@ -118,6 +124,11 @@ final class SiteErasure {
                                 charter.ballotGroupsOf(replicas.site()),
                                 EarlierCopies.GROUPS_AT_ONCE,
                                 id -> replicas.group(id).thenCompose(this::wipeBallots))));
+    }
+
+    /** After {@link #wipe}: see {@link EarlierCopies#strays}. */
+    Set<String> strays() {
+        return earlier.strays();
     }
 
     /** Until a pass finds nothing to do: a replica may have copied its disk from one that had not erased yet. */

@@ -8,8 +8,11 @@ import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
+import dev.decant.store.format.Provenance;
+import dev.decant.store.transfer.OrphanCopies;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,11 +46,35 @@ public record StorageOwners(MetadataStore metadata) {
 
     /** Empty only if no site knows. The others are asked if this one does not, as a copy's rows may get here before its record. */
     public CompletableFuture<Optional<TableRef>> tableOf(String storage) {
+        return inAnySite(storage).thenApply(owner -> owner.map(it -> TableRef.of(it.table, it.incarnation)));
+    }
+
+    private CompletableFuture<Optional<Owner>> inAnySite(String storage) {
         return of(storage)
                 .thenCompose(here -> here.isPresent()
                         ? completedFuture(here)
-                        : metadata.settle(ownerOf(storage), KEY, 1).thenCompose(settled -> of(storage)))
-                .thenApply(owner -> owner.map(it -> TableRef.of(it.table, it.incarnation)));
+                        : metadata.settle(ownerOf(storage), KEY, 2).thenCompose(settled -> of(storage)));
+    }
+
+    /** A copy that no site knows of is recorded as an {@linkplain OrphanCopies orphan} of the table that its source belongs to. */
+    CompletableFuture<Optional<Owner>> findOrAdopt(String storage, Optional<Provenance> told) {
+        String source = told.map(Provenance::source).orElse("");
+        return inAnySite(storage)
+                .thenCompose(known -> known.isPresent() || source.isEmpty()
+                        ? completedFuture(known)
+                        : of(source)
+                                .thenCompose(owner -> owner.map(it -> adopt(storage, source, it))
+                                        .orElseGet(Async::done)
+                                        .thenApply(adopted -> owner)));
+    }
+
+    private CompletableFuture<Void> adopt(String storage, String source, Owner owner) {
+        return metadata.write(
+                ownerOf(storage), List.of(new MetadataRow(KEY, 1, owner.toBytes()), OrphanCopies.rowFor(source)));
+    }
+
+    OrphanCopies orphans() {
+        return new OrphanCopies(metadata);
     }
 
     CompletableFuture<Void> recordEnd(Owner owner) {
@@ -67,7 +94,7 @@ public record StorageOwners(MetadataStore metadata) {
     }
 
     private static MetadataPartition ownerOf(String storage) {
-        return MetadataPartition.inGroup("owners", storage);
+        return OrphanCopies.partitionOf(storage);
     }
 
     private static MetadataPartition endOf(Owner owner) {

@@ -1,5 +1,6 @@
 package dev.decant.store.format;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -11,6 +12,7 @@ import java.util.Optional;
  * @param wipedUpTo the same, once the files have been rewritten. For ballots, any number that grows with each erasure
  * @param sealedAt for a shard that was filled and is sealed, the replica's vector just before
  * @param voucher for a purged shard, what its last carry left
+ * @param told what came with its first rows, if it was not filled then
  */
 public record ShardRecord(
         @Tag(1) Shard shard,
@@ -21,9 +23,10 @@ public record ShardRecord(
         @Tag(64) long erasedUpTo,
         @Tag(65) long wipedUpTo,
         @Tag(67) Optional<LogVector> sealedAt,
-        @Tag(68) Optional<Voucher> voucher) {
+        @Tag(68) Optional<Voucher> voucher,
+        @Tag(75) Optional<Provenance> told) {
     public ShardRecord(Shard shard, ShardState state, String table, Lineage lineage, LogVector trimmed) {
-        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty(), Optional.empty());
+        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
     }
 
     public static ShardRecord unknown(Shard shard) {
@@ -41,7 +44,23 @@ public record ShardRecord(
                 Math.max(erased, erasedUpTo),
                 Math.max(wiped, wipedUpTo),
                 sealedAt,
-                voucher);
+                voucher,
+                told);
+    }
+
+    public ShardRecord with(Provenance known) {
+        return new ShardRecord(
+                shard, state, table, lineage, trimmed, erasedUpTo, wipedUpTo, sealedAt, voucher, Optional.of(known));
+    }
+
+    /** Empty if it has only had rows from releases before 0.7.0, and no fill. */
+    public Optional<Provenance> provenance() {
+        if (told.isPresent() || table.isEmpty()) {
+            return told;
+        }
+        List<Lineage.Part> parts = lineage.parts();
+        return Optional.of(new Provenance(
+                table, parts.isEmpty() ? "" : parts.get(parts.size() - 1).storage()));
     }
 
     /** Up to where a replica with this vector has all of the shard's rows. A sealed shard takes none, though the vector goes on. */

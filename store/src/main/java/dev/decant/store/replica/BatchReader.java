@@ -75,7 +75,10 @@ final class BatchReader {
                 source.shard,
                 source.origin,
                 List.copyOf(it.rows.values()),
-                it.heads.values().stream().flatMap(List::stream).toList())));
+                it.heads.values().stream().flatMap(List::stream).toList(),
+                it.rows.isEmpty()
+                        ? Optional.empty()
+                        : snapshot.shard(source.shard).provenance())));
         return new Batch(
                 since,
                 snapshot.vector(),

@@ -7,6 +7,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Provenance;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -136,6 +137,14 @@ final class Commit {
         }
     }
 
+    void learn(Shard shard, Provenance provenance) {
+        ShardRecord old = shard(shard);
+        if (old.state() == ShardState.UNFILLED && old.told().isEmpty()) {
+            know(shard);
+            records.put(shard, old.with(provenance));
+        }
+    }
+
     void markFilled(Shard shard, String table, Lineage lineage) {
         requireUnsealed(shard);
         ShardRecord old = shard(shard);
@@ -180,7 +189,16 @@ final class Commit {
                 ? Optional.of(state.vector())
                 : Optional.empty();
         ShardRecord changed = new ShardRecord(
-                old.shard(), next, table, lineage, old.trimmed(), old.erasedUpTo(), old.wipedUpTo(), sealedAt, voucher);
+                old.shard(),
+                next,
+                table,
+                lineage,
+                old.trimmed(),
+                old.erasedUpTo(),
+                old.wipedUpTo(),
+                sealedAt,
+                voucher,
+                old.told().filter(it -> next != ShardState.PURGED));
         if (!changed.equals(old)) {
             records.put(old.shard(), changed);
         }
@@ -268,7 +286,8 @@ final class Commit {
                         old.erasedUpTo(),
                         old.wipedUpTo(),
                         old.sealedAt(),
-                        old.voucher()));
+                        old.voucher(),
+                        old.told()));
     }
 
     /** About a chunk's bytes with its keys. A log's sum of these is stored, so this must never change. */

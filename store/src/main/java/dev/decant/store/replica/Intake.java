@@ -208,7 +208,11 @@ final class Intake {
                 int count = Math.min(room, some.rows().size() - from);
                 steps.get(steps.size() - 1)
                         .add(new Changes(
-                                some.shard(), some.origin(), some.rows().subList(from, from + count), List.of()));
+                                some.shard(),
+                                some.origin(),
+                                some.rows().subList(from, from + count),
+                                List.of(),
+                                some.provenance()));
                 from += count;
                 room -= count;
             }
@@ -257,6 +261,7 @@ final class Intake {
         if (state.isSealed() || (state == ShardState.UNFILLED && !Safeguard.UNFILLED_SHARDS_STORE.holds())) {
             return;
         }
+        changes.provenance().ifPresent(it -> commit.learn(changes.shard(), it));
         // A client's write that came by way of a neighbour has still to reach the other sites.
         Origin near = changes.origin() == Origin.ORIGINAL ? Origin.ORIGINAL : Origin.REPEATED;
         for (Row row : rows) {

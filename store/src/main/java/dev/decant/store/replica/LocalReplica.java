@@ -9,6 +9,7 @@ import dev.decant.store.call.Handlers;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Provenance;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.Voice;
@@ -108,6 +109,9 @@ public interface LocalReplica {
     FileImages images();
 
     Traces traces();
+
+    /** For a shard that is not filled, before it gets rows. */
+    CompletableFuture<Void> learn(Shard shard, Provenance provenance);
 
     /** Raises the shard's lineage and marks it filled. The rows must be there first. Refused if the shard is sealed. */
     CompletableFuture<Void> markFilled(Shard shard, String table, Lineage lineage);

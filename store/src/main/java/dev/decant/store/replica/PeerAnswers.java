@@ -56,7 +56,12 @@ final class PeerAnswers {
                 continue;
             }
             List<Row> rows = new ArrayList<>();
-            changes.add(new PeerCalls.Changes(wanted.shard(), wanted.origin(), rows, List.of()));
+            changes.add(new PeerCalls.Changes(
+                    wanted.shard(),
+                    wanted.origin(),
+                    rows,
+                    List.of(),
+                    snapshot.shard(wanted.shard()).provenance()));
             for (Key key : wanted.keys()) {
                 Optional<Row> row = snapshot.get(wanted.shard(), key);
                 row.ifPresent(rows::add);

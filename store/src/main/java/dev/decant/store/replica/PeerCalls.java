@@ -7,6 +7,7 @@ import dev.decant.store.call.Call;
 import dev.decant.store.call.Call.Callee;
 import dev.decant.store.call.Call.Nothing;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Provenance;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.Tag;
@@ -126,7 +127,12 @@ final class PeerCalls {
             @Tag(1) Shard shard,
             @Tag(2) Origin origin,
             @Tag(3) List<Row> rows,
-            @Tag(4) List<RowHead> heads) {}
+            @Tag(4) List<RowHead> heads,
+            @Tag(75) Optional<Provenance> provenance) {
+        Changes(Shard shard, Origin origin, List<Row> rows, List<RowHead> heads) {
+            this(shard, origin, rows, heads, Optional.empty());
+        }
+    }
 
     record Trimmed(@Tag(1) Shard shard, @Tag(2) LogVector upTo) {}
 

@@ -12,6 +12,7 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Provenance;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
@@ -293,6 +294,13 @@ final class Run implements LocalReplica {
     @Override
     public FileImages images() {
         return core.disk().images();
+    }
+
+    @Override
+    public CompletableFuture<Void> learn(Shard shard, Provenance provenance) {
+        return shard(shard).provenance().isPresent()
+                ? Async.done()
+                : core.queue().submit(commit -> commit.learn(shard, provenance));
     }
 
     @Override

@@ -63,11 +63,14 @@ final class Eraser {
     }
 
     private TransferCalls.Inventory copiesOf(String table) {
-        List<TransferCalls.Held> held = run
-                .shards(it -> it.table().isEmpty() || it.table().equals(table))
-                .stream()
-                .map(it -> new TransferCalls.Held(it.shard(), it.state(), it.table()))
-                .toList();
+        List<TransferCalls.Held> held =
+                run
+                        .shards(it -> it.provenance()
+                                .map(known -> known.table().equals(table))
+                                .orElse(true))
+                        .stream()
+                        .map(it -> TransferCalls.Held.of(it, run.lastLogged(it.shard())))
+                        .toList();
         return new TransferCalls.Inventory(run.vector(), held, false);
     }
 

@@ -48,7 +48,8 @@ final class LateRows {
             long unnoted = unnotedFloor(floor, all);
             // Release 0.4.0 left no notes, so nothing can be said of the rows from below its floors.
             Judge first = keeping(row -> row.isWritten() && !row.isRootedUpTo(unnoted));
-            return Async.map(sinceThisCopy(all), this::judgeBy)
+            return sinceThisCopy(all)
+                    .thenCompose(since -> Async.map(since, this::judgeBy))
                     .thenApply(judges -> judges.stream().reduce(first, LateRows::both));
         });
     }
@@ -56,18 +57,21 @@ final class LateRows {
     /** By the lists alone, so that a row which it does not spare is known to have been deleted. */
     CompletableFuture<Judge> judgeByLists() {
         return notes.read()
-                .thenApply(all -> sinceThisCopy(all).stream()
+                .thenCompose(this::sinceThisCopy)
+                .thenApply(since -> since.stream()
                         .filter(CollectionNotes.Note::hasList)
                         .<Judge>map(it -> notes.listOf(it)::unlisted)
                         .reduce(keeping(row -> true), LateRows::both));
     }
 
-    private List<CollectionNotes.Note> sinceThisCopy(List<CollectionNotes.Note> all) {
+    private CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy(List<CollectionNotes.Note> all) {
         Set<Long> floors = floorsInEffect(floor, all);
-        return all.stream()
-                .filter(it -> tookEffect(it, floors)
-                        && it.target().compareTo(carry.from().storage()) > 0)
-                .toList();
+        String copy = carry.from().storage();
+        return new OrphanCopies(bench.catalog())
+                .sourceOf(copy)
+                .thenApply(source -> all.stream()
+                        .filter(it -> tookEffect(it, floors) && it.target().compareTo(source.orElse(copy)) > 0)
+                        .toList());
     }
 
     /** The highest floor that no noted move has set, or 0. A move with a greater age inherits the floor, and knows nothing of what went before it. */

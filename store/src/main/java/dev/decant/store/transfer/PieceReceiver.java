@@ -105,11 +105,13 @@ final class PieceReceiver {
         Optional<WorkPriority> pace = load.pace().map(it -> it.forBytes(bytes));
         load.logged().forEach(row -> Pages.requireIntact(load.shard(), row));
         origins.put(load.shard(), originOf(run.shard(load.shard())).map(load.origin()::raise));
+        CompletableFuture<Void> named =
+                load.provenance().map(it -> run.learn(load.shard(), it)).orElseGet(Async::done);
         CompletableFuture<Void> stored = CompletableFuture.allOf(
                 Async.forEach(shipment.parcels(), 1, parcel -> run.load(load.shard(), parcel, pace))
                         // Only then, since a file of loose rows may span a parcel.
                         .thenCompose(ingested -> storeLoose(load.shard(), shipment.pages(), pace)),
-                write(load.shard(), load.logged()));
+                named.thenCompose(done -> write(load.shard(), load.logged())));
         verified.put(
                 load.shard(),
                 verified.getOrDefault(load.shard(), new Verified()).afterLoad(load.range(), stored));

@@ -9,6 +9,7 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Provenance;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.replica.Glance;
@@ -166,8 +167,15 @@ final class PieceSender {
                 send.pace(),
                 extent.span.hashes(),
                 lineageAt(baseline.vector(), snapshot, send).within(send.from().range()),
-                isSmall ? Optional.empty() : Optional.of(shipment.manifest(id)));
+                isSmall ? Optional.empty() : Optional.of(shipment.manifest(id)),
+                provenanceFor(send, snapshot.shard(send.from())));
         return new Piece(load, isSmall ? List.of() : shipment.parts(), extent);
+    }
+
+    private static Optional<Provenance> provenanceFor(Send send, ShardRecord from) {
+        return send.from().equals(send.to().shard())
+                ? from.provenance()
+                : Optional.of(new Provenance(from.table(), send.from().storage()));
     }
 
     private Digests digests(ReplicaSnapshot snapshot, Send send, KeySpan rest, long run) {

@@ -13,7 +13,9 @@ import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
+import dev.decant.store.format.Provenance;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
@@ -180,7 +182,8 @@ public final class TransferCalls {
             @Tag(5) Optional<WorkPriority> pace,
             @Tag(6) HashRange range,
             @Tag(7) Lineage origin,
-            @Tag(8) Optional<Manifest> ahead) {}
+            @Tag(8) Optional<Manifest> ahead,
+            @Tag(75) Optional<Provenance> provenance) {}
 
     /** Of a {@link Shipment}. */
     public record Part(
@@ -325,10 +328,20 @@ public final class TransferCalls {
             @Tag(2) LogVector since,
             @Tag(3) Optional<Shard> after) {}
 
+    /** @param isBlank whether it began with no rows, and has had none since */
     public record Held(
             @Tag(1) Shard shard,
             @Tag(2) ShardState state,
-            @Tag(3) String table) {}
+            @Tag(3) String table,
+            @Tag(75) Optional<Provenance> provenance,
+            @Tag(76) boolean isBlank) {
+        static Held of(ShardRecord record, LogVector lastLogged) {
+            Optional<Provenance> provenance = record.provenance();
+            boolean isBlank = lastLogged.isEmpty()
+                    && provenance.filter(it -> it.source().isEmpty()).isPresent();
+            return new Held(record.shard(), record.state(), record.table(), provenance, isBlank);
+        }
+    }
 
     public record Inventory(
             @Tag(1) LogVector vector,

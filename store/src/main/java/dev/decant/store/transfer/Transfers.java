@@ -197,7 +197,7 @@ public final class Transfers implements ShardCopier {
                         && (!isSameRun || it.state().isSealed() || !ask.since().covers(run.lastLogged(it.shard()))))
                 .stream()
                 .limit(SHARDS_PER_PAGE)
-                .map(it -> new Held(it.shard(), it.state(), it.table()))
+                .map(it -> Held.of(it, run.lastLogged(it.shard())))
                 .toList();
         return new Inventory(run.vector(), held, held.size() == SHARDS_PER_PAGE);
     }
