@@ -8,7 +8,7 @@ A review listed these as unproven. None needed a change of the product.
 | A last copy below a floor of 0.4.0 is saved (K3) | `a-last-copy-below-an-unnoted-floor-is-saved` | with that floor taken for certain |
 | An inherited floor revives nothing (K12) | `a-replica-misses-an-unnoted-collection-and-one-that-inherits-its-floor` | without 2381's rule: the document returned |
 | A loss of power is no damage (K27) | `DamagedFilesTest.aLossOfPowerKeepsAnySectorsOfTheLastWrite`, 40 seeds | without `TornTail` |
-| Repeated holds leave no compaction stuck (K50) | `RocksDisksTest.holdsThatComeAndGo…` | not tried |
+| Repeated holds leave no compaction stuck (K50) | `RocksDisksTest.holdsThatComeAndGo…` | without the added threads |
 
 The first story of K12 passed without the rule: a whole replica carries only what its keeper's lineage lacks. It takes a damaged folder.
 K27's disk is gone, so that this was its cause stays inferred. So does K40's, whose failure to unpack `CompressionTest` plays in a JVM of its own.

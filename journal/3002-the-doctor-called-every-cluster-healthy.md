@@ -6,4 +6,4 @@ A review found (W19) that `doctor` always said `"healthy": true` and "Nothing he
 
 **Cost.** A trial's script that runs `doctor` on a small ring must allow for that.
 
-**Test.** `ReleaseIT`, which required exit 0 there before.
+**Test.** `ReleaseIT`, which required exit 0 there before, and failed with that put back.

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** What one server knows of {@link Losses}. A mark of fewer than there have been vouches for less, so late news is safe. */
 public final class LossWatch {
-    /** Ends the run of a server that takes marked reservations. Those of 0.6.0 and earlier refuse them. */
+    /** Ends the run of a server that takes marked reservations. Others refuse them. */
     public static final String TAKES_MARKS = "m";
 
     private static final Duration POLL = Duration.ofSeconds(1);
@@ -53,8 +53,8 @@ public final class LossWatch {
     /** A silent server counts too, as it may only be paused. And one that has been forgotten may return. */
     private CompletableFuture<Void> readRoster() {
         return servers.read()
-                .thenAccept(all ->
-                        allTakeMarks = all.stream().allMatch(it -> it.run().endsWith(TAKES_MARKS)));
+                .thenAccept(all -> allTakeMarks = !ports.metadata().mayLackServers()
+                        && all.stream().allMatch(it -> it.run().endsWith(TAKES_MARKS)));
     }
 
     Version mark(Version version) {

@@ -5,7 +5,6 @@ import dev.decant.operations.feeds.FeedAck;
 import dev.decant.operations.feeds.FeedPage;
 import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.operations.feeds.Feeds;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
@@ -107,7 +106,7 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
         int generation = call.query("generation", 0, Integer.MAX_VALUE, Integer.MAX_VALUE);
         return call.caller()
                 .hearOut()
-                .thenCompose(heard -> feeds.create(name, prefix, generation, () -> requireConnected(call)))
+                .thenCompose(heard -> feeds.create(name, prefix, generation, call.caller()::requireConnected))
                 .thenApply(feed -> Reply.json(200, Shown.of(feed)));
     }
 
@@ -116,18 +115,11 @@ public record FeedRoutes(Feeds feeds, ReservationSecrets secrets, Renderer rende
         return call.caller()
                 .hearOut()
                 .thenCompose(heard -> feeds.delete(name, feed -> {
-                    requireConnected(call);
+                    call.caller().requireConnected();
                     requireCovers(call, feed.tablePrefix());
                     return call.query("id").map(Shown.of(feed).id()::equals).orElse(true);
                 }))
                 .thenApply(deleted -> Reply.json(200, Map.of("name", name)));
-    }
-
-    /** A client that has hung up may since have deleted the feed, or made it anew. */
-    private static void requireConnected(ApiCall call) {
-        if (!call.caller().isConnected()) {
-            throw Unavailable.hungUp();
-        }
     }
 
     private CompletableFuture<Reply> readAhead(ApiCall call) {

@@ -138,7 +138,9 @@ public record Authorizer(ProtocolLoop loop, String site, String server, Tokens t
             HttpExchange exchange, List<AuditLog.Entry> begun, Supplier<CompletableFuture<Reply>> action) {
         return Async.map(begun, audit::record)
                 .thenCompose(recorded -> exchange.confirmToken())
-                .thenCompose(confirmed -> action.get())
+                .thenCompose(confirmed -> exchange.caller().hearOut())
+                .thenRun(exchange.caller()::requireConnected)
+                .thenCompose(wanted -> action.get())
                 .exceptionally(exchange::replyTo)
                 .thenCompose(reply -> Async.map(begun, entry -> recordEnd(entry.endedWith(reply.status())))
                         .handle((done, failure) -> reply));

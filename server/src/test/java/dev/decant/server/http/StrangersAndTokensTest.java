@@ -126,6 +126,24 @@ class StrangersAndTokensTest {
     }
 
     @Test
+    void anOperatorsCallIsDroppedIfItsClientHungUpWhileTheServerStoodStill() throws Exception {
+        RawClient operator = connect();
+        operator.send("GET /count HTTP/1.1\r\n" + TOKEN + "\r\n").receive();
+        loop.execute(() -> {
+            waiting.release();
+            later.join();
+        });
+        waiting.acquire();
+        operator.send("POST /act HTTP/1.1\r\n" + TOKEN + "\r\n").close();
+        later.complete(null);
+
+        while (onLoop(() -> audit.ofAll("", 1)).entries().stream().allMatch(it -> it.status() == null)) {
+            Thread.sleep(5);
+        }
+        assertThat(actions).hasValue(0);
+    }
+
+    @Test
     void whileTokensCannotBeCheckedAStrangerLearnsNoAddressAndFillsNoLog() throws IOException {
         ListAppender<ILoggingEvent> log = new ListAppender<>();
         log.start();

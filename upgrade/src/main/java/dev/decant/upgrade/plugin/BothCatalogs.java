@@ -84,6 +84,11 @@ record BothCatalogs(MetadataStore own, MetadataReads.Source old, LateDeletions l
     }
 
     @Override
+    public boolean mayLackServers() {
+        return watch.mayLackOrders();
+    }
+
+    @Override
     public long missedNanos() {
         return own.missedNanos();
     }
