@@ -65,6 +65,8 @@ verdict('upgrade-by-hand', async () => {
   const blindRead = await call(stranger, 'GET', `${table}/docs/k1`);
   promise(blindRead.status === 503, `a server without the old rings answered ${blindRead.status} ${blindRead.text}`);
   stranger.child.kill('SIGKILL');
+  const [reserver] = others.filter(it => it.site === last.site), {reservation} = (await answer(reserver, 'POST', `${table}/reservations/absent`)).json;
+  same((await answer(last, 'DELETE', `${table}/docs/absent?reservation=${reservation}`)).status, 200, "a new server's reservation on an old one");
   await each(listed('old').filter(p => !remains(p)), p => control('old', p, 'stop'));
   await each(nodes.filter(p => !remains(p)), p => control('new', p, 'stop'));
   await restart('old', 'new', last);

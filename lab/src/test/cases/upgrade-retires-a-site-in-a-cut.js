@@ -38,8 +38,6 @@ probe('upgrade-retires-a-site-in-a-cut', async () => {
   same(Object.keys(await contents(east, table)).sort(), ['after', 'amid', 'before'], 'the keys of the site that remains');
   for (const server of [west, oldInWest]) same((await call(server, 'PUT', `${table}/docs/late`, {})).status, 503, `a write in the retired site, through ${server.url}`);
   oldInWest.signal('SIGTERM');
-  const {reservation} = (await answer(east, 'POST', `${table}/reservations/after`)).json;
-  same((await answer(old, 'PUT', `${table}/docs/after?reservation=${reservation}`, {})).status, 200, "a new server's reservation on an old one");
 
   const folder = `${dir}/last-writes`, backup = await command(['backup', folder, '--url', west.url]);
   promise(backup.exit === 0, `the retired site's backup ended with ${backup.exit}: ${backup.said}`);

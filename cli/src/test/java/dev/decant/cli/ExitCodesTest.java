@@ -177,6 +177,17 @@ class ExitCodesTest {
     }
 
     @Test
+    void aFeedsReadIsRefusedOnlyUntilItHasAcknowledged() {
+        String change =
+                "200 {'changes':[{'table':'t','tableId':'1','key':'k','version':'1','doc':{}}],'ack':'a','caughtUp':false}";
+        answers("GET /v1/feeds/f/changes", change, REVOKED);
+        answers("POST /v1/feeds/f/acks", "200 {'name':'f'}");
+
+        decant("feed read f").exits(FAILED);
+        decant("feed read f").exits(REFUSED);
+    }
+
+    @Test
     void anEmptyPrefixGivesNoTokenForAllTables() {
         answers("POST /v1/tokens", "201 {'id':'i','token':'secret'}");
 

@@ -35,6 +35,7 @@ public record Config(
         Duration notice,
         Duration replaceAfter,
         String bootstrapTokenSha256,
+        List<String> revokedTokensSha256,
         Tls tls,
         Boolean allowPlaintext,
         StoreConfig store,
@@ -42,6 +43,7 @@ public record Config(
     public static final Duration LEAST_REPLACE_AFTER = Duration.ofSeconds(5);
 
     static final String ADDRESS = ".+:[0-9]{1,5}";
+    private static final String DIGEST = "[0-9a-fA-F]{64}";
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,62}";
 
     /** PEM files: the chain, and a PKCS #8 key. */
@@ -56,6 +58,7 @@ public record Config(
         listen = requireNonNullElse(listen, "127.0.0.1:8080");
         notice = requireNonNullElse(notice, Duration.ofSeconds(2));
         replaceAfter = requireNonNullElse(replaceAfter, Limits.STANDARD.replaceAfter());
+        revokedTokensSha256 = requireNonNullElse(revokedTokensSha256, List.of());
         allowPlaintext = requireNonNullElse(allowPlaintext, false);
         storage = storage == null || storage.isNull() ? null : storage;
         require(name == null || name.matches(NAME), "name must match " + NAME);
@@ -65,8 +68,11 @@ public record Config(
         require(replaceAfter.compareTo(LEAST_REPLACE_AFTER) >= 0, "replaceAfter must be at least 5s");
         require(listen.matches(ADDRESS), "listen must be HOST:PORT");
         require(
-                bootstrapTokenSha256 == null || bootstrapTokenSha256.matches("[0-9a-fA-F]{64}"),
+                bootstrapTokenSha256 == null || bootstrapTokenSha256.matches(DIGEST),
                 "bootstrapTokenSha256 must be 64 hex digits: the token's digest, not the token");
+        require(
+                revokedTokensSha256.stream().allMatch(it -> it != null && it.matches(DIGEST)),
+                "each of revokedTokensSha256 must be 64 hex digits");
     }
 
     /** @throws IllegalArgumentException with a message that names the file and what to change */
@@ -101,6 +107,7 @@ public record Config(
                 notice,
                 replaceAfter,
                 bootstrapTokenSha256,
+                revokedTokensSha256,
                 tls,
                 allowPlaintext || plaintext,
                 store,

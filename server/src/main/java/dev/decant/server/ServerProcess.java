@@ -150,7 +150,11 @@ public final class ServerProcess {
                 new PlacementRegistry(ports, Limits.STANDARD),
                 config.limits());
         FirstToken firstToken = new FirstToken(
-                loop, ports.metadata(), config.site() + "/" + config.name(), config.bootstrapTokenSha256());
+                loop,
+                ports.metadata(),
+                config.site() + "/" + config.name(),
+                config.bootstrapTokenSha256(),
+                config.revokedTokensSha256());
         Tokens tokens = new Tokens(
                 loop,
                 store::micros,

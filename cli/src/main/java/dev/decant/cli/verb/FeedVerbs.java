@@ -5,14 +5,8 @@ import static dev.decant.cli.verb.ChangeSession.refuseIf;
 import dev.decant.cli.terminal.Columns;
 import dev.decant.client.Feeds;
 import dev.decant.server.api.RequestRules;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,10 +18,6 @@ import picocli.CommandLine.Parameters;
             decant feed read search --follow
             decant feed delete search""")
 public final class FeedVerbs {
-    private static final int PAGE = 1_000;
-    private static final int SEGMENTS_OF_A_BACKLOG = 8;
-    private static final Duration WAIT = Duration.ofSeconds(20);
-
     @Command(description = "Create a feed of the writes from now on, in this site. Harmless to repeat.")
     void create(
             @Parameters(paramLabel = "FEED", description = "The feed's name.") String name,
@@ -82,49 +72,7 @@ public final class FeedVerbs {
                             description = "Which of them this is, from 0.")
                     int segment,
             @Mixin CommandSession session) {
-        Feeds feeds = session.client().feeds();
-        Feeds.Changes some;
-        do {
-            some = feeds.changes(name, segment, segments, PAGE, follow ? WAIT : Duration.ZERO)
-                    .execute();
-            printAndAcknowledge(feeds, name, some, session);
-            if (segments == 1 && isBacklog(some)) {
-                readBacklog(feeds, name, session);
-            }
-        } while (follow || !some.caughtUp());
-    }
-
-    private static boolean isBacklog(Feeds.Changes some) {
-        return some.changes().size() > PAGE / 2;
-    }
-
-    /** Each segment is parsed and printed by a thread of its own. */
-    private static void readBacklog(Feeds feeds, String name, CommandSession session) {
-        List<CompletableFuture<Void>> readers = IntStream.range(0, SEGMENTS_OF_A_BACKLOG)
-                .mapToObj(segment -> CompletableFuture.runAsync(
-                        () -> {
-                            Feeds.Changes some;
-                            do {
-                                some = feeds.changes(name, segment, SEGMENTS_OF_A_BACKLOG, PAGE, Duration.ZERO)
-                                        .execute();
-                                printAndAcknowledge(feeds, name, some, session);
-                            } while (isBacklog(some));
-                        },
-                        reader -> new Thread(reader, "feed").start()))
-                .toList();
-        try {
-            CompletableFuture.allOf(readers.toArray(CompletableFuture[]::new)).join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
-    }
-
-    private static void printAndAcknowledge(Feeds feeds, String name, Feeds.Changes some, CommandSession session) {
-        if (!some.changes().isEmpty()) {
-            session.terminal()
-                    .print(some.changes().stream().map(Feeds.Change::toEntry).collect(Collectors.joining("\n")));
-            feeds.acknowledge(name, some).execute();
-        }
+        new FeedPrinter(session, name).read(segment, segments, follow);
     }
 
     @Command(description = "Delete a feed, and forget how far it has been read.")

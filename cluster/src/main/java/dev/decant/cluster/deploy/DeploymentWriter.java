@@ -26,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Writes {@code hosts/HOST/} for every host, {@code secrets/}, {@code rings.json}, {@code services.json} and {@code cluster.json}. */
@@ -37,6 +39,7 @@ final class DeploymentWriter {
     private final Topology topology;
     private final Credentials credentials;
     private final boolean admitsFirstToken;
+    private final Set<String> revokedTokens = new TreeSet<>();
     private final Path out;
     private final Path revocation;
     private final Optional<EarlierRender> earlier;
@@ -93,6 +96,14 @@ final class DeploymentWriter {
         boolean isRevoked = wasRevoked || !admitsFirstToken;
         // A revoked token is replaced, so that no later mistake in the topology can bring that very one back.
         this.credentials = Credentials.keptIn(secrets, !file.plaintext(), /* replacesToken= */ isRevoked);
+        Path revokedList = secrets.resolve("revoked-tokens");
+        if (Files.exists(revokedList)) {
+            revokedTokens.addAll(Files.readAllLines(revokedList));
+        }
+        if (isRevoked && !Files.exists(revocation) && listed.isPresent()) {
+            revokedTokens.add(Credentials.sha256(listed.get().token()));
+            WholeFile.write(revokedList, String.join("\n", revokedTokens) + "\n");
+        }
         if (isRevoked) {
             // The hosts' files show it too, but a render that stops may leave none.
             WholeFile.write(revocation, "");
@@ -225,7 +236,8 @@ final class DeploymentWriter {
 
     private void writeService(ServiceProcess service) throws IOException {
         LaunchOptions launch = launch(service.name(), List.of(Path.of(paths.release(), "lib", "*")));
-        ProcessFiles files = new ServiceFiles(topology, credentials, service, admitsFirstToken)
+        ProcessFiles files = new ServiceFiles(
+                        topology, credentials, service, admitsFirstToken, List.copyOf(revokedTokens))
                 .render(file.sizeOf(service), launch, MAIN, earlier.map(it -> it.ringsOf(service, launch.folder())));
         place(files, service.address(), service.name(), service.kind().toString(), service.port());
     }

@@ -11,12 +11,16 @@ import java.util.Optional;
 
 /** The configuration of one API server or mover. */
 public record ServiceFiles(
-        Topology topology, Credentials credentials, ServiceProcess service, boolean admitsFirstToken) {
+        Topology topology,
+        Credentials credentials,
+        ServiceProcess service,
+        boolean admitsFirstToken,
+        List<String> revokedTokens) {
     public static final String CONFIG = "config.json";
     public static final String FIRST_TOKEN_FIELD = "bootstrapTokenSha256";
 
     public ServiceFiles(Topology topology, Credentials credentials, ServiceProcess service) {
-        this(topology, credentials, service, true);
+        this(topology, credentials, service, true, List.of());
     }
 
     /**
@@ -61,6 +65,9 @@ public record ServiceFiles(
         }
         if (admitsFirstToken) {
             config.put(FIRST_TOKEN_FIELD, Credentials.sha256(credentials.token()));
+        }
+        if (!revokedTokens.isEmpty()) {
+            config.put("revokedTokensSha256", revokedTokens);
         }
         if (credentials.secure()) {
             config.put("tls", Map.of("certificate", identity, "key", identity));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.cluster.ClusterFolder;
 import dev.decant.cluster.layout.Credentials;
+import dev.decant.server.Config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,22 @@ class FirstTokenTest {
         assertThat(render("firstToken: false\n")).isEmpty();
         assertThat(render("")).isEmpty();
         assertThat(render("firstToken: true\n")).isNotEmpty().doesNotContainAnyElementsOf(first);
+    }
+
+    @Test
+    void everyLaterFileNamesEachRevokedOneOnce() throws IOException {
+        List<String> revoked = new ArrayList<>();
+        for (int turn = 0; turn < 2; turn++) {
+            render("firstToken: true\n");
+            revoked.add(Config.read(configs().get(0)).bootstrapTokenSha256());
+            render("firstToken: false\n");
+            render("");
+        }
+        render("firstToken: true\n");
+
+        for (Path config : configs()) {
+            assertThat(Config.read(config).revokedTokensSha256()).containsExactlyInAnyOrderElementsOf(revoked);
+        }
     }
 
     @Test

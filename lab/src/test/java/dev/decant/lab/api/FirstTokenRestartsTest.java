@@ -10,6 +10,7 @@ import dev.decant.sim.World;
 import dev.decant.sim.store.Backend;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Processes that start with one configuration after another, on the simulator's store. */
@@ -24,6 +25,14 @@ class FirstTokenRestartsTest {
 
         assertThat(admits(start("one", "east", "first"), "first")).isFalse();
         assertThat(admits(start("new", "west", "first"), "first")).isFalse();
+    }
+
+    @Test
+    void aNewHostRevokesWhatItsFilesName() {
+        start("old", "east", "first");
+        start("new", "east", null, "first");
+
+        assertThat(admits(start("old", "east", "first"), "first")).isFalse();
     }
 
     @Test
@@ -79,10 +88,15 @@ class FirstTokenRestartsTest {
         assertThat(admits(tokens, "first")).isTrue();
     }
 
-    private Tokens start(String process, String site, String secret) {
+    private Tokens start(String process, String site, String secret, String... revoked) {
         Ports ports = world.ports(world.boot("run-" + runs++, site), (event, subject, detail) -> {});
         String digest = secret == null ? null : Tokens.digestOf(secret);
-        FirstToken first = new FirstToken(ports.loop(), ports.metadata(), process, digest);
+        FirstToken first = new FirstToken(
+                ports.loop(),
+                ports.metadata(),
+                process,
+                digest,
+                Stream.of(revoked).map(Tokens::digestOf).toList());
         first.start();
         world.runFor(Duration.ofSeconds(5));
         return new Tokens(

@@ -34,15 +34,21 @@ public final class FirstToken {
     private final MetadataStore metadata;
     private final String suffix;
     private final @Nullable String digest;
+    private final List<String> revoked;
     private boolean isChecked;
     private boolean isRevoked;
 
-    /** @param digest null if the configuration has none */
-    public FirstToken(ProtocolLoop loop, MetadataStore metadata, String process, @Nullable String digest) {
+    /**
+     * @param digest null if the configuration has none
+     * @param revoked the digests that the configuration revokes, whichever process has admitted them
+     */
+    public FirstToken(
+            ProtocolLoop loop, MetadataStore metadata, String process, @Nullable String digest, List<String> revoked) {
         this.loop = loop;
         this.metadata = metadata;
         this.suffix = "/" + process;
         this.digest = digest == null ? null : digest.toLowerCase(Locale.ROOT);
+        this.revoked = revoked.stream().map(it -> it.toLowerCase(Locale.ROOT)).toList();
     }
 
     /** Tries until the catalog has answered. From then on the token needs no catalog. */
@@ -62,17 +68,19 @@ public final class FirstToken {
     }
 
     private CompletableFuture<Void> compareWith(Set<String> keys) {
-        isRevoked = digest != null && keys.contains(digest);
+        isRevoked = digest != null && (keys.contains(digest) || revoked.contains(digest));
         List<String> news = new ArrayList<>(keys.stream()
                 .filter(key -> key.startsWith(suffix, DIGITS) && key.length() == DIGITS + suffix.length())
                 .map(key -> key.substring(0, DIGITS))
                 .filter(earlier -> !earlier.equals(digest))
                 .sorted()
                 .toList());
+        news.addAll(revoked);
         if (digest != null) {
             news.add(digest + suffix);
         }
         List<MetadataRow> lines = news.stream()
+                .distinct()
                 .filter(key -> !keys.contains(key))
                 .map(key -> new MetadataRow(key, 1, new byte[1]))
                 .toList();
