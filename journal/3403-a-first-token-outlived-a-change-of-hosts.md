@@ -10,4 +10,4 @@ A start without the token could have revoked every one on record. But a mover wh
 
 **Cost.** A new field, which earlier releases refuse. What they revoked is not listed.
 
-**Tests.** `FirstTokenTest.everyLaterFileNamesEachRevokedOneOnce` and `FirstTokenRestartsTest.aNewHostRevokesWhatItsFilesName`.
+**Tests.** `FirstTokenTest.everyLaterFileNamesEachRevokedOneOnce` and `FirstTokenRestartsTest.aNewHostRevokesWhatItsFilesName`, which failed with the list unread.

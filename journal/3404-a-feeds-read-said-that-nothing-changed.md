@@ -6,4 +6,4 @@
 
 **Fix.** It does now, at no cost.
 
-**Test.** `ExitCodesTest.aFeedsReadIsRefusedOnlyUntilItHasAcknowledged`.
+**Test.** `ExitCodesTest.aFeedsReadIsRefusedOnlyUntilItHasAcknowledged`, which failed without it.
