@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The tables that changed, as one log for each mover's run. A log's head is its latest announcement, stamped with its
@@ -65,6 +66,16 @@ final class InvalidationLog {
             rows.forEach(row -> tables.addAll(tablesIn(row)));
             return Optional.of(tables);
         });
+    }
+
+    /** The announcements that follow that number without a gap. They need not reach the head. */
+    CompletableFuture<List<Entry>> after(long applied, String log) {
+        return ports.metadata()
+                .read(partitionOf(log), keyOf(applied + 1), limits.logBacklog())
+                .thenApply(rows -> IntStream.range(0, rows.size())
+                        .takeWhile(i -> rows.get(i).stamp() == applied + 1 + i)
+                        .mapToObj(i -> new Entry(log, applied + 1 + i, tablesIn(rows.get(i))))
+                        .toList());
     }
 
     CompletableFuture<Void> trim(String log, long upTo) {

@@ -9,6 +9,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.LeaseStart;
 import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,19 @@ public final class ServerLease {
     private Optional<LeaseStart> renewed = Optional.empty();
     private CompletableFuture<Void> nextRenewal = new CompletableFuture<>();
     private OptionalLong renewedIn = OptionalLong.empty();
+    /** When the latest renewal began, unless it has failed. */
+    private Optional<LeaseStart> tried = Optional.empty();
+    /** When the latest heartbeat was sent that is known to be stored. */
+    private Optional<LeaseStart> beaten = Optional.empty();
+    /** The logs that had news at the last look. */
+    private List<String> busyLogs = List.of();
+
     private long counter;
+    private long renewalsBegun;
+    private long renewalInForce;
+    private long storedCounter;
+    private long absences;
+    private boolean isAnswering;
     private boolean woken;
 
     public ServerLease(Ports ports, ProcessIdentity settings, String run, ViewCache cache) {
@@ -79,57 +92,98 @@ public final class ServerLease {
         heartbeats.hurry();
     }
 
-    /**
-     * Movers wake a server when they need it. Reading first lets this very heartbeat tell them what they wait for. But a renewal that is due
-     * goes before that: in a burst of moves the server is always woken, and its calls are slowest.
-     */
+    /** A renewal waits for nothing, not even for the last one. So slow calls make renewals overlap, but no more frequent. */
     private CompletableFuture<Void> round() {
-        if (isRenewalDue()) {
-            return renew();
+        if (tried.filter(it -> it.isWithin(betweenRenewals())).isEmpty()) {
+            renew();
         }
-        if (!woken) {
-            return Async.done();
+        if (woken && !isAnswering) {
+            answerMovers();
         }
-        woken = false;
-        return applyInvalidations().thenCompose(foundAny -> {
-            if (!heartbeats.isStarted()) {
-                return Async.done();
-            }
-            return isRenewalDue() ? renew() : beat();
-        });
+        return Async.done();
     }
 
-    private boolean isRenewalDue() {
-        return renewed.isEmpty() || !renewed.get().isWithin(settings.lease().dividedBy(RENEWALS_PER_LEASE));
+    private Duration betweenRenewals() {
+        return settings.lease().dividedBy(RENEWALS_PER_LEASE);
+    }
+
+    /** Movers wake a server when they need it. Reading first lets this very heartbeat tell them what they wait for. */
+    private void answerMovers() {
+        woken = false;
+        isAnswering = true;
+        CompletableFuture<Void> answer = Async.call(() -> applyInvalidations(List.of()))
+                .thenCompose(foundAny -> heartbeats.isStarted() ? beat() : Async.done());
+        Async.detach(answer.whenComplete((written, failure) -> {
+            isAnswering = false;
+            if (woken && failure == null) {
+                heartbeats.hurry();
+            }
+        }));
     }
 
     /** The time is noted first: the lease must not outlast what the invalidation log said, however long the calls take. */
-    private CompletableFuture<Void> renew() {
+    private void renew() {
         LeaseStart noted = new LeaseStart(ports.loop(), ports.metadata());
         OptionalLong epoch = ports.metadata().siteEpoch();
-        return beat().thenCompose(written -> applyInvalidations()).thenAccept(foundAny -> {
-            extend(noted, epoch);
-            if (foundAny || woken) {
-                wake();
+        boolean overlaps = tried.isPresent() && renewalInForce < renewalsBegun;
+        long number = ++renewalsBegun;
+        tried = Optional.of(noted);
+        Async.detach(Async.call(() -> beatAndRead(overlaps ? busyLogs : List.of()))
+                .whenComplete((foundAny, failure) -> {
+                    if (failure != null && number == renewalsBegun) {
+                        tried = Optional.empty();
+                    }
+                })
+                .thenAccept(foundAny -> {
+                    if (number > renewalInForce && heartbeats.isStarted()) {
+                        renewalInForce = number;
+                        extend(noted, epoch);
+                    }
+                    if (foundAny) {
+                        wake();
+                    }
+                }));
+    }
+
+    /**
+     * A mover passes over a server whose heartbeat has stood still for a lease. So the logs must be read after the new one is stored,
+     * unless the server has stayed in sight until then.
+     */
+    private CompletableFuture<Boolean> beatAndRead(List<String> readAhead) {
+        if (!isInSight()) {
+            return beat().thenCompose(stored -> applyInvalidations(readAhead));
+        }
+        long before = absences;
+        CompletableFuture<Void> beat = beat();
+        CompletableFuture<Boolean> read = applyInvalidations(readAhead);
+        Async.detach(read);
+        return beat.thenCompose(stored -> absences == before ? read : applyInvalidations(readAhead));
+    }
+
+    private boolean isInSight() {
+        return beaten.isPresent() && beaten.get().isWithin(settings.lease());
+    }
+
+    private CompletableFuture<Void> beat() {
+        LeaseStart sent = new LeaseStart(ports.loop(), ports.metadata());
+        long number = ++counter;
+        ServerRegistry.Heartbeat heartbeat = new ServerRegistry.Heartbeat(
+                settings.lease(),
+                ports.wakeup().address(),
+                applied,
+                ports.loop().wallMicros());
+        return registry.beat(run, number, heartbeat).thenRun(() -> {
+            if (!isInSight()) {
+                absences++;
+            }
+            if (number > storedCounter) {
+                storedCounter = number;
+                beaten = Optional.of(sent);
             }
         });
     }
 
-    private CompletableFuture<Void> beat() {
-        return registry.beat(
-                run,
-                ++counter,
-                new ServerRegistry.Heartbeat(
-                        settings.lease(),
-                        ports.wakeup().address(),
-                        applied,
-                        ports.loop().wallMicros()));
-    }
-
     private void extend(LeaseStart noted, OptionalLong epoch) {
-        if (!heartbeats.isStarted()) {
-            return;
-        }
         if (renewed.isPresent() && !holds()) {
             ports.events().record(Event.LEASE_LAPSED, run, "");
         }
@@ -149,32 +203,56 @@ public final class ServerLease {
         waiting.complete(null);
     }
 
-    /** Marks what has been announced as stale, and says whether there was anything. */
-    private CompletableFuture<Boolean> applyInvalidations() {
-        return invalidations.heads().thenCompose(heads -> {
-            applied.keySet().retainAll(heads.stream().map(MetadataRow::key).toList());
-            List<MetadataRow> ahead = heads.stream()
-                    .filter(head -> head.stamp() > appliedOf(head))
-                    .toList();
-            return Async.map(
-                            ahead,
-                            head -> invalidations
-                                    .since(appliedOf(head), head)
-                                    .thenAccept(tables -> apply(head, tables)))
-                    .thenApply(all -> !ahead.isEmpty());
-        });
+    /**
+     * Marks what has been announced as stale, and says whether there was anything.
+     *
+     * @param readAhead the logs whose new entries are read beside the heads, which saves a call after those
+     */
+    private CompletableFuture<Boolean> applyInvalidations(List<String> readAhead) {
+        Map<String, Long> before = new TreeMap<>(applied);
+        return invalidations
+                .heads()
+                .thenCombine(Async.map(readAhead, this::applyNewEntries), (heads, read) -> heads)
+                .thenCompose(heads -> {
+                    List<String> withNews = heads.stream()
+                            .filter(head -> head.stamp() > before.getOrDefault(head.key(), 0L))
+                            .map(MetadataRow::key)
+                            .toList();
+                    busyLogs = withNews;
+                    // A later look may have ended first, and found a log that this one lacks.
+                    heads.forEach(head -> before.remove(head.key()));
+                    before.forEach(applied::remove);
+                    return Async.map(heads, this::applyUpTo).thenApply(all -> !withNews.isEmpty());
+                });
     }
 
-    private void apply(MetadataRow head, Optional<Collection<String>> tables) {
+    private CompletableFuture<Void> applyNewEntries(String log) {
+        return invalidations
+                .after(appliedOf(log), log)
+                .thenAccept(entries -> entries.forEach(it -> apply(log, it.number(), Optional.of(it.tables()))));
+    }
+
+    private CompletableFuture<Void> applyUpTo(MetadataRow head) {
+        return head.stamp() <= appliedOf(head.key())
+                ? Async.done()
+                : invalidations
+                        .since(appliedOf(head.key()), head)
+                        .thenAccept(tables -> apply(head.key(), head.stamp(), tables));
+    }
+
+    private void apply(String log, long upTo, Optional<Collection<String>> tables) {
+        if (upTo <= appliedOf(log)) {
+            return;
+        }
         if (tables.isPresent()) {
             tables.get().forEach(cache::markStale);
         } else if (Safeguard.FLUSH_AT_GAP.holds()) {
-            cache.markAllStale("a gap in the log of " + head.key());
+            cache.markAllStale("a gap in the log of " + log);
         }
-        applied.put(head.key(), head.stamp());
+        applied.put(log, upTo);
     }
 
-    private long appliedOf(MetadataRow head) {
-        return applied.getOrDefault(head.key(), 0L);
+    private long appliedOf(String log) {
+        return applied.getOrDefault(log, 0L);
     }
 }
