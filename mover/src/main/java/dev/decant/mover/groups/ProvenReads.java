@@ -78,7 +78,7 @@ final class ProvenReads implements QuorumCheck {
             if (proofs.isEmpty()) {
                 known.remove(shard);
             }
-            return Async.map(proofs, it -> it.isMet(replicas)).thenAccept(areMet -> {
+            return Async.map(proofs, it -> it.allowsReads(replicas)).thenAccept(areMet -> {
                 if (areMet.contains(false)) {
                     throw new Unavailable("storage " + shard.storage() + " has lost rows with the disks of group "
                             + Group.nameOf(shard.group())

@@ -86,14 +86,28 @@ record ShardProof(String key, long stamp, TakenBaseline had, boolean isOpen) {
                         : CompletableFuture.completedFuture(isMetBy(quorum)));
     }
 
+    /**
+     * The same for a read, in which a replica that lacks the fill may second one that has it. The filled one must then show alone that
+     * it has all.
+     */
+    CompletableFuture<Boolean> allowsReads(Replicas replicas) {
+        return isOpen
+                ? isMet(replicas)
+                : replicas.marks()
+                        .ofUnsealed(replicas.site(), shard())
+                        .thenCompose(quorum ->
+                                quorum.stream().anyMatch(it -> it.body().isFilled() && hasAll(it))
+                                        ? CompletableFuture.completedFuture(true)
+                                        : isMet(replicas));
+    }
+
     boolean isMetBy(List<Answer<Mark>> quorum) {
         return quorum.stream().allMatch(this::hasKeptItsTerm)
-                || (!isOpen
-                        && quorum.stream()
-                                .anyMatch(it -> it.body()
-                                        .whole()
-                                        .of(shard().storage(), shard().range())
-                                        .covers(had.vector())));
+                || (!isOpen && quorum.stream().anyMatch(this::hasAll));
+    }
+
+    private boolean hasAll(Answer<Mark> answer) {
+        return answer.body().whole().of(shard().storage(), shard().range()).covers(had.vector());
     }
 
     private boolean hasKeptItsTerm(Answer<?> answer) {

@@ -3,13 +3,15 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.nodes.LateReports;
 import dev.decant.mover.nodes.NodeReports;
 import dev.decant.operations.plan.MovePlan;
+import dev.decant.operations.tables.MoveRequest;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Storage;
@@ -19,6 +21,7 @@ import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
+import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -99,7 +102,6 @@ class SlowNodesTest {
         store.end();
     }
 
-    /** Two renewals in a row take six calls, which fit into a lease. */
     @Test
     void aServerThatIsWokenAllTheTimeKeepsItsLeaseOverSlowCalls() {
         assertThat(lapsesAmidCreations(Duration.ofMillis(1400))).isZero();
@@ -107,9 +109,13 @@ class SlowNodesTest {
 
     @Test
     void andOverSlowerOnes() {
-        assumeTrue(
-                lapsesAmidCreations(ofSeconds(2)) == 0,
-                "expected to fail: a renewal's calls are made one after another");
+        assertThat(lapsesAmidCreations(ofSeconds(4))).isZero();
+    }
+
+    /** A call times out after 5 s. One lapse comes as they slow down, since a log that is new to the server takes two calls. */
+    @Test
+    void andGetsItBackForGoodOverCallsThatNearlyTimeOut() {
+        assertThat(lapsesAmidCreations(Duration.ofMillis(4800))).isLessThanOrEqualTo(1);
     }
 
     private static int lapsesAmidCreations(Duration eachCall) {
@@ -207,5 +213,37 @@ class SlowNodesTest {
         assertThat(store.get("east", "t", "late")).contains("3");
         world.nodes().network().intercept(call -> false);
         store.end();
+    }
+
+    /** The retained copy makes servers check each new term against the switch's proof. */
+    @Test
+    void norWhileOneThatHasJoinedAnewLacksIt() {
+        StoreWorld store = new StoreWorld(1, "east");
+        World world = store.world();
+        store.create("t", "cold", 1);
+        store.put("east", "t", "k", "1");
+        store.node("east-hot1").cutPower();
+        MoveRequest retaining = new MoveRequest(
+                Optional.of("hot"), Optional.of(1), new Order.Terms(ofMinutes(30), false, 0, ""), Optional.empty());
+        store.await(store.ask(role -> role.moves().start(TableRef.named("t"), retaining, "test")), Step.PROMOTED);
+        world.runFor(ofSeconds(30));
+        store.put("east", "t", "early", "2");
+
+        world.nodes().network().intercept(call -> {
+            boolean isHeld =
+                    call.address().equals("east-hot1") && call.call().kind().equals(TransferCalls.LOAD);
+            if (isHeld) {
+                world.timeline().after(ofMinutes(5).toNanos(), call::serve);
+            }
+            return isHeld;
+        });
+        store.node("east-hot1").restart();
+        world.runFor(ofSeconds(5));
+        store.node("east-hot2").kill();
+
+        assertThat(store.get("east", "t", "k")).contains("1");
+        assertThat(store.get("east", "t", "early")).contains("2");
+        store.put("east", "t", "late", "3");
+        assertThat(store.get("east", "t", "late")).contains("3");
     }
 }
