@@ -61,6 +61,11 @@ public interface StoreLimits {
         return 240 << 10;
     }
 
+    /** A copy of a whole replica whose pages come less often than this gets larger ones. */
+    default Duration clonePageEvery() {
+        return Duration.ofMillis(50);
+    }
+
     /** How long one receiver may have a piece to itself, before the next gets it too. */
     default Duration receiversTurn() {
         return Duration.ofMillis(100);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a snapshot for each {@link Clone} that is being made of this replica, and gives it out page by page. */
@@ -20,11 +21,12 @@ final class CloneSource {
     /** A snapshot keeps purged rows on the disk, so it is closed once nobody has asked for this many timeouts. */
     private static final int IDLE_TIMEOUTS = 6;
 
-    private record Waiting(PeerCalls.CloneCursor at, CompletableFuture<ClonePage> page) {
-        boolean isAt(PeerCalls.CloneCursor other) {
-            return at.column() == other.column() && Arrays.equals(at.from(), other.from());
-        }
-    }
+    /** A page is at most so many times its usual size. */
+    private static final int MOST_GROWTH = 16;
+
+    private record Asked(PeerCalls.CloneCursor at, long nanos) {}
+
+    private record Waiting(PeerCalls.CloneCursor at, CompletableFuture<ClonePage> page) {}
 
     private static final class Session {
         final CompletableFuture<Snapshot> snapshot;
@@ -37,6 +39,9 @@ final class CloneSource {
         /** A page that was waiting for the budget when it was last asked for. */
         @Nullable
         Waiting waiting;
+
+        @Nullable
+        Asked lastRead;
 
         Session(CompletableFuture<Snapshot> snapshot) {
             this.snapshot = snapshot;
@@ -95,7 +100,7 @@ final class CloneSource {
         return session.snapshot
                 .thenCompose(snapshot -> at.isPaced()
                         ? readPaced(session, snapshot, at)
-                        : core.workers().now(() -> read(snapshot, at)))
+                        : core.workers().now(reading(session, snapshot, at)))
                 .thenApply(page -> {
                     if (page.next().isEmpty() && session.last == null) {
                         session.last = page;
@@ -106,8 +111,8 @@ final class CloneSource {
     }
 
     private CompletableFuture<ClonePage> readPaced(Session session, Snapshot snapshot, PeerCalls.CloneCursor at) {
-        if (session.waiting == null || !session.waiting.isAt(at)) {
-            session.waiting = new Waiting(at, core.workers().paced(WorkPriority.MOVE, () -> read(snapshot, at)));
+        if (session.waiting == null || !isSamePlace(session.waiting.at, at)) {
+            session.waiting = new Waiting(at, core.workers().paced(WorkPriority.MOVE, reading(session, snapshot, at)));
         }
         return session.waiting.page.applyToEither(
                 Async.sleep(core.loop(), core.limits().probeEvery())
@@ -115,10 +120,28 @@ final class CloneSource {
                 page -> page);
     }
 
-    private ClonePage read(Snapshot snapshot, PeerCalls.CloneCursor at) {
+    private static boolean isSamePlace(PeerCalls.CloneCursor one, PeerCalls.CloneCursor other) {
+        return one.column() == other.column() && Arrays.equals(one.from(), other.from());
+    }
+
+    /**
+     * Small pages spare the loops. But each costs a round trip, and a turn behind the far larger pieces of moves. So a page grows with the
+     * time that the last one took. One that is asked for again may have been too large.
+     */
+    private Supplier<ClonePage> reading(Session session, Snapshot snapshot, PeerCalls.CloneCursor at) {
+        Asked last = session.lastRead;
+        session.lastRead = new Asked(at, core.nanos());
+        long took = last == null || isSamePlace(last.at, at) ? 0 : core.nanos() - last.nanos;
+        long growth =
+                Math.min(MOST_GROWTH, 1 + took / core.limits().clonePageEvery().toNanos());
+        long bytes = growth * Math.min(core.limits().pageBytes(), core.limits().partBytes());
+        return () -> read(snapshot, at, bytes);
+    }
+
+    private ClonePage read(Snapshot snapshot, PeerCalls.CloneCursor at, long bytes) {
         List<PeerCalls.Pair> pairs = new ArrayList<>();
         List<PeerCalls.CloneCursor> next = new ArrayList<>(1);
-        long[] room = {Math.min(core.limits().pageBytes(), core.limits().partBytes())};
+        long[] room = {bytes};
         snapshot.raw().scan(Clone.COLUMNS.get(at.column()), at.from(), Layout.END, (key, value) -> {
             if (room[0] <= 0) {
                 next.add(new PeerCalls.CloneCursor(at.snapshot(), at.column(), key));

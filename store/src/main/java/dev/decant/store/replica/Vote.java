@@ -38,6 +38,9 @@ final class Vote {
 
     static final byte[] NOT_VOTING = Tagged.encode(new Note(Term.NONE, false));
 
+    /** An attempt that lasts longer has got past whatever ended the last one. */
+    private static final int FAILS_WITHIN_TIMEOUTS = 6;
+
     private final Core core;
     private final OwnRemains remains;
     private final long run;
@@ -52,6 +55,7 @@ final class Vote {
     private String lastFailure = "";
     private int failures;
     private long attempts;
+    private long attemptBegan;
 
     Vote(Core core, OwnRemains remains, Supplier<Join> joins) {
         this.remains = remains;
@@ -215,7 +219,12 @@ final class Vote {
         if (remains.isTaking()) {
             return "catching up: another replica of its site may have lost writes too, so it reads the folder that it set aside";
         }
-        String reason = join == null || join.waitingFor().isEmpty() ? lastFailure : join.waitingFor();
+        long lasted = join == null ? 0 : core.nanos() - attemptBegan;
+        String obstacle =
+                lasted > FAILS_WITHIN_TIMEOUTS * core.limits().callTimeout().toNanos()
+                        ? "it is taking what the other replicas have"
+                        : lastFailure;
+        String reason = join == null || join.waitingFor().isEmpty() ? obstacle : join.waitingFor();
         return reason.isEmpty() ? "catching up" : "catching up: " + reason;
     }
 
@@ -247,6 +256,7 @@ final class Vote {
         }
         isJoining = true;
         long number = ++attempts;
+        attemptBegan = core.nanos();
         return Async.call(this::goAboveRefusal)
                 .thenCompose(ready -> {
                     Join attempt = joins.get();
