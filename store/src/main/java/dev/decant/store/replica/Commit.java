@@ -55,6 +55,7 @@ final class Commit {
     private final Set<Shard> withChangedDeadlines = new LinkedHashSet<>();
     private Layout.Terms terms;
     private Optional<Layout.BackstopCursor> backstop = Optional.empty();
+    private long amendedBytes;
 
     Commit(ReplicaState state, PendingRows pending, int apartBytes) {
         this.state = state;
@@ -86,6 +87,7 @@ final class Commit {
         PendingRows.Slot slot = pending.slot(new Place(shard, row.key()));
         StoredRow old = slot.stored;
         Row merged = old == null ? row : old.row().merge(row);
+        amendedBytes += merged.isAmended() ? merged.bytes() : 0;
         if (old == null
                 || !merged.equals(old.row())
                 || (old.logged() != Logged.NOW && Safeguard.LOG_WHAT_MEETS_UNLOGGED.holds())) {
@@ -93,6 +95,11 @@ final class Commit {
             entries.computeIfAbsent(new Source(shard, origin), it -> new LinkedHashMap<>())
                     .put(row.key(), merged);
         }
+    }
+
+    /** Of the amended rows that it has merged, each of which it may have walked through name by name. */
+    long amendedBytes() {
+        return amendedBytes;
     }
 
     /** With all changes so far, synced or not. */

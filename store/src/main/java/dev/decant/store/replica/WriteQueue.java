@@ -396,7 +396,7 @@ final class WriteQueue {
         arePassengersDue = false;
         DiskBatch batch = commit.finish(context.ports().loop().wallMicros());
         boolean isEmpty = batch.changes().isEmpty();
-        return (isEmpty ? Async.done() : disk.write(batch)).thenRun(() -> {
+        return (isEmpty ? giveWayAfter(commit) : disk.write(batch)).thenRun(() -> {
             commit.publish(tail);
             taken.forEach(it -> end(it, it.refusal));
             if (!isEmpty) {
@@ -404,6 +404,13 @@ final class WriteQueue {
             }
             turnsOwed = betweenSyncs.size();
         });
+    }
+
+    /** A sync frees the loop between two turns. Large merges that have changed nothing must do so too. */
+    private CompletableFuture<Void> giveWayAfter(Commit commit) {
+        return commit.amendedBytes() < context.limits().pageBytes() / STEPS_IN_A_PAGE
+                ? Async.done()
+                : Async.sleep(context.ports().loop(), Duration.ofMillis(1));
     }
 
     /** Gives the bytes that it took. */
