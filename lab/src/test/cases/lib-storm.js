@@ -3,7 +3,8 @@
 const {fs, spawnSync, dir, cluster, of, now, alive, sleep, say, must, kill, readyz, listens, reboot: forgetMemory, starting, command} = require('./lib');
 const {clock, note, drawingApart, chance, between, pick, shuffled, tally, count, check, judge, sites, useSite, ask, isDefinite, insist, list, eventually} = require('./lib-record');
 
-const taken = new Set(), removed = new Set(), rebooting = new Set(), spared = new Set();
+const taken = new Set(), removed = new Set(), rebooting = new Set(), spared = new Set(), struck = new Set();
+let lastFaultEnded = -Infinity;
 const reboot = p => { forgetMemory(p); rebooting.add(p.name); };
 const rest = (least, most) => sleep(between(least, most));
 const running = (...roles) => cluster().processes.filter(p => roles.includes(p.role) && sites().includes(p.site) && !removed.has(p.name));
@@ -23,12 +24,13 @@ const run = (...words) => new Promise(done => require('node:child_process').exec
 async function on(what, things, act) {
   const names = things.map(it => it?.name ?? it);
   if (names.some(name => !name || taken.has(name))) return;
-  names.forEach(name => taken.add(name));
+  names.forEach(name => { taken.add(name); struck.add(name); });
   const t0 = clock();
   say(what, names.join(', '));
   await act(...things);
   note({fault: what, names, t0, t1: clock()});
   count(`fault ${what}`);
+  lastFaultEnded = clock();
   names.forEach(name => taken.delete(name));
 }
 const caughtUp = p => p.role !== 'storage' || eventually('a node catches up', 400, () => listens(now(p)), () => p.name);
@@ -75,13 +77,20 @@ const becomes = (node, state) => eventually(`a node becomes ${state}`, 400, asyn
 const groups = async site => (await insist(() => ask(site, 'GET', '/v1/groups?limit=1000'))).json.groups;
 const unsteady = async site => (await groups(site)).filter(({replicas}) => replicas.some(it => it.site === site && (it.state === 'joining' || removed.has(it.node))));
 const rebuilt = site => eventually('replicas are rebuilt', 400, async () => !(await unsteady(site)).length, () => unsteady(site));
+/** A command that adds machines may fail only as a fault has taken what it needs: a server that reaches the catalog, or the new node itself. */
+async function tryToAdd(words, newNode = () => {}) {
+  const began = clock(), {exit, said} = await command(['cluster', ...words]);
+  const hadNoServer = (exit === 5 || exit === 1 && said.includes('decant: no API server ')) && (taken.size > 0 || lastFaultEnded > began - 60e3);
+  if (exit !== 0) say(words[0], `ended with ${exit}:`, said);
+  if (!check('only a fault keeps machines from being added', exit === 0 || hadNoServer || exit === 1 && struck.has(newNode()?.name), words, exit, said)) judge();
+  return {exit, said};
+}
 async function addNode({site, ring}, rack) {
   const before = of('storage', site).map(p => p.name);
   const added = () => of('storage', site).find(p => !before.includes(p.name));
-  // The command needs a server that has its catalog, and a fault may end that one after the node has started.
   let last;
-  const tryToAdd = async () => { last = await command(['cluster', 'add-node', '--site', site, '--ring', ring, ...rack ? ['--rack', rack] : []]); return added(); };
-  if (!await eventually('a node can be added', 400, tryToAdd, () => last)) judge();
+  const starts = async () => { last = await tryToAdd(['add-node', '--site', site, '--ring', ring, ...rack ? ['--rack', rack] : []], added); return added(); };
+  if (!await eventually('a node can be added', 400, starts, () => last)) judge();
   const node = added();
   if (last.exit !== 0) {
     const answer = await insist(() => ask(site, 'PUT', `/v1/nodes/${node.name}`, {site, ring, address: `${node.address}:7000`, rack: node.rack}));
@@ -259,7 +268,7 @@ const CHANGES = {
     const ledgerIn = async where => (await Promise.all(tables.map(it => list(where, it.name)))).flat().map(it => it.key).filter(key => key.startsWith('ledger'));
     const before = (await Promise.all(sites().map(ledgerIn))).flat();
     let last;
-    if (!await eventually('a site can be added', 400, async () => (last = await command(['cluster', 'add-site', site])).exit === 0, () => last)) judge();
+    if (!await eventually('a site can be added', 400, async () => (last = await tryToAdd(['add-site', site])).exit === 0, () => last)) judge();
     for (const server of of('server', site)) if (!await eventually('a new site serves', 600, async () => (await ask(server, 'GET', '/readyz')).status === 200, async () => (await ask(sites()[0], 'GET', '/v1/sites')).json)) judge();
     useSite(site);
     say('the new site serves');
