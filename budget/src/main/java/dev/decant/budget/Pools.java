@@ -47,7 +47,8 @@ public final class Pools {
     /** The same outcome, on the loop. */
     public static <T> CompletableFuture<T> handOver(CompletableFuture<T> elsewhere, Executor loop) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        elsewhere.whenComplete((value, failure) -> loop.execute(() -> {
+        // The loop reports what its task throws. It refuses the task only once it is closed, and then nobody waits.
+        var unused = elsewhere.whenComplete((value, failure) -> loop.execute(() -> {
             if (failure == null) {
                 result.complete(value);
             } else {

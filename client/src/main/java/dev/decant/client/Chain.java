@@ -32,7 +32,9 @@ final class Chain<V> extends CompletableFuture<V> {
     static <T, R> CompletableFuture<R> after(
             CompletableFuture<T> first, BiFunction<T, Throwable, CompletableFuture<R>> next) {
         var last = new Chain<R>(first);
-        first.handle((answer, failure) -> last.isEnding ? last : last.goOnWith(next.apply(answer, failure)))
+        // Whatever fails here ends the last step.
+        var unused = first.handle(
+                        (answer, failure) -> last.isEnding ? last : last.goOnWith(next.apply(answer, failure)))
                 .thenCompose(Function.identity())
                 .whenComplete(last::finish);
         return last;

@@ -81,7 +81,8 @@ public final class Listing<T> implements Iterable<T> {
         var done = new CompletableFuture<Void>();
         var underWay = new AtomicReference<CompletableFuture<?>>(done);
         visit(null, action, done, underWay);
-        done.whenComplete((all, failure) -> requireNonNull(underWay.get()).cancel(true));
+        var unused = done.whenComplete(
+                (all, failure) -> requireNonNull(underWay.get()).cancel(true));
         return done;
     }
 
@@ -125,7 +126,7 @@ public final class Listing<T> implements Iterable<T> {
         if (done.isDone()) {
             next.cancel(true);
         }
-        next.thenAccept(page -> {
+        var unused = next.thenAccept(page -> {
                     page.items().stream().takeWhile(item -> !done.isDone()).forEach(action);
                     if (page.cursor() == null || done.isDone()) {
                         done.complete(null);

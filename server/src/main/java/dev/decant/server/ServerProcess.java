@@ -187,7 +187,7 @@ public final class ServerProcess {
     private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls, CompletableFuture<?> signalled) {
         long began = loop.nanos();
         components.upgrade().start();
-        components
+        Async.detach(components
                 .upgrade()
                 .when(role == Role.SERVER ? UpgradeStage.CONVERTED : UpgradeStage.COPYING)
                 .thenRun(() -> {
@@ -195,7 +195,7 @@ public final class ServerProcess {
                         components.firstToken().start();
                         processRole.start();
                     }
-                });
+                }));
         return Async.repeatWhile(
                         () -> !isReady() && !signalled.isDone() && loop.nanos() - began < LONGEST_START.toNanos(),
                         () -> Async.sleep(loop, START_POLL))

@@ -2,6 +2,7 @@ package dev.decant.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.Bugs;
 import dev.decant.server.http.Authorizer;
 import dev.decant.server.json.Json;
@@ -232,9 +233,9 @@ final class StatusPort implements AutoCloseable {
             hasAnswered = true;
             Channel channel = context.channel();
             channel.config().setAutoRead(false);
-            answer(request, isLocal.test(channel))
+            Async.detach(answer(request, isLocal.test(channel))
                     .exceptionally(failure -> problem(503, "not-ready", "its loop does not answer"))
-                    .thenAccept(response -> context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE));
+                    .thenAccept(response -> context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE)));
         }
 
         @Override

@@ -26,7 +26,7 @@ public final class StorageMain {
         // A start is mostly the loading of classes, so some load on another core. A failure is met again, and reported
         // then.
         CompletableFuture<?> logging = CompletableFuture.runAsync(LoggerFactory::getILoggerFactory);
-        logging.thenRunAsync(RocksLibrary::load);
+        Async.detach(Async.ended(logging.thenRunAsync(RocksLibrary::load)));
         try {
             StorageConfig config = StorageConfig.read(Path.of(args[1]));
             logging.join();

@@ -1,5 +1,6 @@
 package dev.decant.storage;
 
+import dev.decant.protocol.support.Async;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
@@ -12,7 +13,7 @@ final class Systemd {
     void started() {
         if (!hasTold) {
             hasTold = true;
-            CompletableFuture.runAsync(Systemd::tell);
+            Async.detach(CompletableFuture.runAsync(Systemd::tell));
         }
     }
 

@@ -123,9 +123,11 @@ final class CallerSocket extends FramedSocket {
         } else {
             OpenCall call = calls.get(whole.id());
             if (call != null && whole.kind() == Kind.ANSWER) {
-                finish(call).complete(plain);
+                finish(call);
+                call.answer.complete(plain);
             } else if (call != null) {
-                finish(call).completeExceptionally(new Unavailable(new String(plain, UTF_8)));
+                finish(call);
+                call.answer.completeExceptionally(new Unavailable(new String(plain, UTF_8)));
             }
         }
     }
@@ -176,10 +178,9 @@ final class CallerSocket extends FramedSocket {
         }
     }
 
-    private CompletableFuture<byte[]> finish(OpenCall call) {
+    private void finish(OpenCall call) {
         calls.remove(call.id);
         hold(-CALL_BYTES - SendBudget.heapOf(call.unsent));
-        return call.answer;
     }
 
     private void hold(int bytes) {

@@ -1,5 +1,6 @@
 package dev.decant.wire;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.store.port.Network.Lane;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -43,11 +44,11 @@ final class Dialer {
         int colon = target.address().lastIndexOf(':');
         String host = target.address().substring(0, Math.max(0, colon));
         boolean isNumeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-        CompletableFuture.completedFuture(target.address().substring(colon + 1))
+        Async.detach(CompletableFuture.completedFuture(target.address().substring(colon + 1))
                 .thenApplyAsync(
                         port -> new InetSocketAddress(host, Integer.parseInt(port)),
                         isNumeric ? loop : SideThreads.LOOKUPS)
-                .whenCompleteAsync(
+                .handleAsync(
                         (address, failure) -> {
                             if (failure != null) {
                                 socket.end(failure);
@@ -56,8 +57,9 @@ final class Dialer {
                             } else if (!socket.isEnded()) {
                                 connect(host, address, socket);
                             }
+                            return null;
                         },
-                        loop);
+                        loop));
     }
 
     private void connect(String host, InetSocketAddress address, FramedSocket socket) {

@@ -123,7 +123,7 @@ final class ServedSocket extends FramedSocket {
     private void serve(Request request) {
         long id = request.id();
         long cost = (long) CALL_BYTES + request.bytes().length;
-        Async.call(() -> service.serve(request.bytes())).whenComplete((answer, failure) -> {
+        Async.whenEnded(Async.call(() -> service.serve(request.bytes())), (answer, failure) -> {
             if (channel().eventLoop().inEventLoop()) {
                 answer(id, cost, answer, failure);
             } else {

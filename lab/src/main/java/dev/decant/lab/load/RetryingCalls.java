@@ -1,5 +1,6 @@
 package dev.decant.lab.load;
 
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ public final class RetryingCalls {
         AtomicReference<Throwable> failed = new AtomicReference<>();
         items.takeWhile(item -> failed.get() == null).forEachOrdered(item -> {
             room.acquireUninterruptibly();
-            job.apply(item).whenComplete((ignored, failure) -> {
+            Async.whenEnded(job.apply(item), (ignored, failure) -> {
                 failed.compareAndSet(null, failure);
                 room.release();
             });

@@ -4,6 +4,7 @@ import dev.decant.lab.history.Table;
 import dev.decant.lab.history.Verb;
 import dev.decant.lab.load.Stats.Group;
 import dev.decant.lab.load.Stats.Kind;
+import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -132,7 +133,7 @@ public final class Traffic implements AutoCloseable {
             var sent = op != null
                     ? sender.send(client, op)
                     : draw < mix.batches() ? client.send(batch(random, table)) : page(random, table);
-            sent.whenComplete((failure, bug) -> {
+            Async.whenEnded(sent, (failure, bug) -> {
                 count(table, group, due, bug == null ? failure : Optional.of(bug.toString()));
                 room.release();
             });

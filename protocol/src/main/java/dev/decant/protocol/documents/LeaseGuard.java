@@ -115,10 +115,10 @@ final class LeaseGuard {
         }
 
         <V> void then(CompletableFuture<V> step, Consumer<V> next) {
-            step.thenAccept(next).exceptionally(failure -> {
+            Async.detach(step.thenAccept(next).exceptionally(failure -> {
                 answer.completeExceptionally(Async.cause(failure));
                 return null;
-            });
+            }));
         }
     }
 }

@@ -5,6 +5,8 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.Bugs;
 import dev.decant.protocol.support.MetadataReads;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,12 +55,14 @@ public final class FirstToken {
 
     /** Tries until the catalog has answered. From then on the token needs no catalog. */
     public void start() {
-        MetadataReads.all((from, limit) -> metadata.read(PARTITION, from, limit), PAGE_LINES)
-                .thenCompose(lines ->
-                        compareWith(lines.stream().map(MetadataRow::key).collect(Collectors.toSet())))
-                .whenComplete((noted, failure) -> {
+        Async.whenEnded(
+                MetadataReads.all((from, limit) -> metadata.read(PARTITION, from, limit), PAGE_LINES)
+                        .thenCompose(lines ->
+                                compareWith(lines.stream().map(MetadataRow::key).collect(Collectors.toSet()))),
+                (noted, failure) -> {
                     isChecked = failure == null;
                     if (!isChecked) {
+                        Bugs.reportIfBug(failure);
                         loop.after(RETRY_AFTER, this::start);
                     } else if (isRevoked) {
                         LOG.warn(

@@ -48,7 +48,7 @@ public final class ReservationSecrets {
             return read();
         }
         if (loop.nanos() - askedAt > READ_AGAIN_AFTER.toNanos()) {
-            read();
+            Async.detach(read());
         }
         return completedFuture(known);
     }

@@ -146,7 +146,7 @@ public final class Tokens {
         long age = loop.nanos() - readAt;
         if (byDigest.containsKey(key) && age < TRUSTED_FOR.toNanos()) {
             if (age > READ_AGAIN_AFTER.toNanos() && !reading) {
-                readSoon();
+                Async.detach(readSoon());
             }
             return completedFuture(grantOf(key));
         }
@@ -155,7 +155,7 @@ public final class Tokens {
         }
         CompletableFuture<Void> read = readSoon();
         CompletableFuture<Optional<Grant>> grant = read.thenApply(done -> grantOf(key));
-        grant.whenComplete((found, failure) -> read.complete(null));
+        Async.whenEnded(grant, (found, failure) -> read.complete(null));
         return grant;
     }
 
@@ -313,7 +313,7 @@ public final class Tokens {
         CompletableFuture<Void> read = new CompletableFuture<>();
         Set<CompletableFuture<Void>> joined = waiting;
         joined.add(read);
-        read.whenComplete((done, failure) -> joined.remove(read));
+        Async.whenEnded(read, (done, failure) -> joined.remove(read));
         if (!reading) {
             readIfWanted();
         }
@@ -328,8 +328,9 @@ public final class Tokens {
         }
         waiting = new LinkedHashSet<>();
         long began = loop.nanos();
-        MetadataReads.all((from, limit) -> metadata.read(PARTITION, from, limit), PAGE_LINES)
-                .whenComplete((lines, failure) -> {
+        Async.whenEnded(
+                MetadataReads.all((from, limit) -> metadata.read(PARTITION, from, limit), PAGE_LINES),
+                (lines, failure) -> {
                     loop.after(BETWEEN_READS, this::readIfWanted);
                     if (failure != null) {
                         List.copyOf(served).forEach(read -> read.completeExceptionally(failure));

@@ -7,6 +7,7 @@ import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
@@ -126,10 +127,10 @@ final class BatchOpExecutor {
 
     /** Always by way of the loop, so that a thousand steps that are done at once do not nest. */
     private void proceedAfter(CompletableFuture<?> step) {
-        step.thenRunAsync(this::proceed, loop).exceptionally(failure -> {
+        Async.detach(step.thenRunAsync(this::proceed, loop).exceptionally(failure -> {
             reply.completeExceptionally(failure);
             return null;
-        });
+        }));
     }
 
     private CompletableFuture<Void> startRound() {

@@ -60,7 +60,7 @@ public final class ImportThrottle {
         if (writes > 0 && now - askAt >= 0) {
             askAt = now + ASK_EVERY.toNanos();
             smallByToken.values().removeIf(it -> it.waiting == 0 && now - it.nextTurn > 0);
-            backlog.get().thenAccept(answer -> hasBacklog = answer);
+            Async.detach(backlog.get().thenAccept(answer -> hasBacklog = answer));
         }
         if (writes == 0 || !hasBacklog) {
             return Async.done();

@@ -96,7 +96,7 @@ final class HttpExchange {
                     "send either Content-Length, or Transfer-Encoding: chunked with no other coding"));
             return;
         }
-        ResourceBudget.GRANTED.thenCompose(now -> admit()).whenComplete((admitted, failure) -> awaitBody(failure));
+        Async.whenEnded(ResourceBudget.GRANTED.thenCompose(now -> admit()), (admitted, failure) -> awaitBody(failure));
     }
 
     private CompletableFuture<Void> admit() {
@@ -199,9 +199,8 @@ final class HttpExchange {
         ApiCall call = new ApiCall(this, grant, received == body.length ? body : Arrays.copyOf(body, (int) received));
         body = NO_BODY;
         CompletableFuture<Void> turn = use == null ? ResourceBudget.GRANTED : use.awaitTurn();
-        turn.thenCompose(due -> confirmToken())
-                .thenCompose(confirmed -> answer(call))
-                .whenComplete((reply, failure) -> {
+        Async.whenEnded(
+                turn.thenCompose(due -> confirmToken()).thenCompose(confirmed -> answer(call)), (reply, failure) -> {
                     share.worked(listener.now() - phaseBeganAt);
                     send(failure == null ? withRoom(reply) : replyTo(failure));
                 });

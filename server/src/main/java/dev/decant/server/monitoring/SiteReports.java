@@ -143,9 +143,9 @@ public final class SiteReports {
                 .allMatch(it -> it.getKey().endsWith(ProcessHealth.COLLECTS)
                         || now - it.getValue().nanos() > SILENT_AFTER.toNanos());
         if (allDo && reportsUntilNote-- <= 0) {
-            ports.metadata()
+            Async.detach(ports.metadata()
                     .write(COLLECTING, List.of(new MetadataRow(settings.site(), ALL_COLLECT_SAFELY, new byte[0])))
-                    .thenRun(() -> reportsUntilNote = REPORTS_BETWEEN_NOTES);
+                    .thenRun(() -> reportsUntilNote = REPORTS_BETWEEN_NOTES));
         }
     }
 

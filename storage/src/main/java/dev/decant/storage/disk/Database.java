@@ -2,6 +2,7 @@ package dev.decant.storage.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskFailure;
 import java.io.IOException;
@@ -176,7 +177,7 @@ final class Database {
 
     /** The listener is called on whichever thread meets it. */
     void onFailure(Consumer<DiskFailure> listener) {
-        failure.thenAccept(listener);
+        Async.detach(failure.thenAccept(listener));
     }
 
     Snapshot takeSnapshot() {

@@ -1,5 +1,6 @@
 package dev.decant.storage.disk;
 
+import dev.decant.protocol.support.Async;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,8 +40,8 @@ final class FileWatch {
         database.run(rocks -> {
             if (rocks.getLongProperty("rocksdb.background-errors") > 0) {
                 // Only a write is told what the error was. RocksDB's Java listener throws on half of them.
-                writer.write(batch -> {}, 0, false)
-                        .thenRun(() -> database.fail(Failures.passing("a compaction in " + folder + " has failed")));
+                Async.detach(writer.write(batch -> {}, 0, false)
+                        .thenRun(() -> database.fail(Failures.passing("a compaction in " + folder + " has failed"))));
             }
             BasicFileAttributes now = Files.readAttributes(folder, BasicFileAttributes.class);
             if (!folderKey.equals(now.fileKey())) {

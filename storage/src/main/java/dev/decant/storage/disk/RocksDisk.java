@@ -59,7 +59,7 @@ final class RocksDisk implements Disk {
         this.reclaimer = new SpaceReclaimer(database, writer);
         this.smallFiles = new SmallFiles(database, SmallFiles.MANY);
         this.eraser = new FileEraser(database, writer);
-        closed.thenRun(eraser::failAll);
+        Async.detach(closed.thenRun(eraser::failAll));
         this.scrubber = new Scrubber(database);
         this.calmFlush = new CalmFlush(database);
         this.warmFlush = new WarmFlush(database);
@@ -253,7 +253,7 @@ final class RocksDisk implements Disk {
     @Override
     public CompletableFuture<Void> close() {
         isClosing = true;
-        writer.close().thenRun(() -> closed.complete(null));
+        Async.detach(writer.close().thenRun(() -> closed.complete(null)));
         return threads.onLoop(closed);
     }
 

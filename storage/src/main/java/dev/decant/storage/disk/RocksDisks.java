@@ -120,7 +120,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
             requireClosed(replica);
             RocksDisk disk = openLocked(cluster, replica, cold);
             open.put(replica, disk);
-            disk.closed().thenRun(() -> open.remove(replica, disk));
+            Async.detach(disk.closed().thenRun(() -> open.remove(replica, disk)));
             return disk;
         });
         return opening.thenApply(disk -> {
@@ -320,7 +320,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
         }
         underWay.values().forEach(it -> it.handle((result, failure) -> true).join());
         List<RocksDisk> disks = List.copyOf(open.values());
-        disks.forEach(RocksDisk::close);
+        disks.forEach(disk -> Async.detach(disk.close()));
         disks.forEach(disk -> disk.closed().join());
         upkeep.close();
         threads.close();
@@ -349,7 +349,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
         CompletableFuture<T> done =
                 threads.after(underWay.getOrDefault(subject, CompletableFuture.completedFuture(null)), chore);
         underWay.put(subject, done);
-        done.whenComplete((result, failure) -> underWay.remove(subject, done));
+        Async.whenEnded(done, (result, failure) -> underWay.remove(subject, done));
         return threads.onLoop(done);
     }
 }

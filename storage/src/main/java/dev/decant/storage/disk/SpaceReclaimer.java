@@ -2,6 +2,7 @@ package dev.decant.storage.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Disk.Column;
@@ -243,13 +244,13 @@ final class SpaceReclaimer {
 
     private void forget(List<Deleted> done) {
         done.forEach(waiting::remove);
-        writer.write(
+        Async.detach(writer.write(
                 batch -> {
                     for (Deleted deleted : done) {
                         batch.delete(database.own(), deleted.key);
                     }
                 },
                 0,
-                false);
+                false));
     }
 }

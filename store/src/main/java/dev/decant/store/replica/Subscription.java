@@ -186,7 +186,8 @@ final class Subscription {
                 int mostEntries = isBare ? pace.mostBareEntries() : pace.mostEntries();
                 PeerCalls.Pull pull = new PeerCalls.Pull(
                         id, core.state().vector(), spread(gather()), silence, isBare, owner.isLazy(), mostEntries);
-                pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail);
+                Async.detach(
+                        pull(pull).thenAccept(answer -> arrived(answer, sentAt)).exceptionally(this::fail));
             }
         }
 
@@ -260,7 +261,7 @@ final class Subscription {
                 usefulAt = heardAt;
             }
             isUseless = heardAt - usefulAt > silence.toNanos();
-            adopted.thenRun(this::applied).exceptionally(this::fail);
+            Async.detach(adopted.thenRun(this::applied).exceptionally(this::fail));
             // A stream that stood still during a comparison would find the log trimmed again, and need the next.
             Async.detach((compared.isDone() || applying > MOST_UNADOPTED ? adopted : batch.stored())
                     .thenCompose(done -> probed)

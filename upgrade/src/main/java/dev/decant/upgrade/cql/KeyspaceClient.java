@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -65,7 +66,7 @@ final class KeyspaceClient {
 
     private void send(Waiting call) {
         inFlight++;
-        ring.execute(call.statement(), call.profile()).whenComplete((answer, failure) -> {
+        Async.whenEnded(ring.execute(call.statement(), call.profile()), (answer, failure) -> {
             inFlight--;
             if (failure == null) {
                 call.result().complete(answer);

@@ -4,6 +4,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -110,7 +111,7 @@ final class ReadMemoryBudget {
 
     private void send(Waiting call, int bytes) {
         asked += bytes;
-        call.read().get().whenComplete((found, failure) -> {
+        Async.whenEnded(call.read().get(), (found, failure) -> {
             asked -= bytes;
             if (failure == null) {
                 answeredAt = loop.nanos();
@@ -118,9 +119,9 @@ final class ReadMemoryBudget {
                 call.result().complete(found);
             } else if (ReadRefusals.isRefusal(failure)) {
                 record(call.storage(), LARGEST_BYTES);
-                ReadRefusals.pause(loop)
+                Async.detach(ReadRefusals.pause(loop)
                         .thenRun(() -> enqueue(
-                                new Waiting(call.storage(), call.read(), call.since(), LARGEST_BYTES, call.result())));
+                                new Waiting(call.storage(), call.read(), call.since(), LARGEST_BYTES, call.result()))));
             } else {
                 call.result().completeExceptionally(failure);
             }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -212,7 +213,9 @@ final class RequestHedger<N, R> {
             if (tried.size() < nodes.size()) {
                 watch(attempt);
             }
-            send.apply(node).whenComplete((answer, failure) -> loop.execute(() -> attempt.ended(answer, failure)));
+            Async.whenEnded(
+                    send.apply(node).toCompletableFuture(),
+                    (answer, failure) -> loop.execute(() -> attempt.ended(answer, failure)));
             return true;
         }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.support.Async;
 import dev.decant.wire.process.NettyLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -54,6 +55,6 @@ public final class RingClient {
     }
 
     public void close() {
-        rings.values().forEach(RingSession::close);
+        rings.values().forEach(ring -> Async.detach(ring.close()));
     }
 }

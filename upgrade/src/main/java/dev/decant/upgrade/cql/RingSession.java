@@ -57,14 +57,22 @@ final class RingSession {
     }
 
     private void connect() {
-        builder.get().buildAsync().whenCompleteAsync(this::connected, loop);
+        Async.detach(builder.get()
+                .buildAsync()
+                .toCompletableFuture()
+                .handleAsync(
+                        (opened, failure) -> {
+                            connected(opened, failure);
+                            return null;
+                        },
+                        loop));
     }
 
     private void connected(CqlSession opened, Throwable failure) {
         if (closed) {
             connection.completeExceptionally(new Unavailable("ring " + name + " is closed"));
             if (opened != null) {
-                opened.closeAsync();
+                Async.detach(opened.closeAsync().toCompletableFuture());
             }
         } else if (opened != null) {
             LOG.info("connected to ring {}", name);
@@ -88,7 +96,7 @@ final class RingSession {
             return CompletableFuture.failedFuture(new Unavailable("ring " + name + " has no node that answers"));
         }
         CompletableFuture<PreparedStatement> prepared = new CompletableFuture<>();
-        connection.whenComplete((opened, failure) -> {
+        Async.whenEnded(connection, (opened, failure) -> {
             if (opened == null) {
                 prepared.completeExceptionally(failure);
             } else {
@@ -110,13 +118,13 @@ final class RingSession {
                     .thenCompose(due -> result.isDone() ? result : session.prepareAsync(text))
                     .thenAcceptAsync(result::complete, loop));
         }
-        CompletableFuture.allOf(attempts.toArray(CompletableFuture[]::new))
+        Async.detach(CompletableFuture.allOf(attempts.toArray(CompletableFuture[]::new))
                 .exceptionallyAsync(
                         failure -> {
                             result.completeExceptionally(unavailable(failure));
                             return null;
                         },
-                        loop);
+                        loop));
     }
 
     /** Fails with the driver's own exception. The statement was prepared here, so there is a session. */

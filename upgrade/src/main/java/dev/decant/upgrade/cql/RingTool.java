@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.UnauthorizedException;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ final class RingTool implements AutoCloseable {
     RingTool(RingsConfig config, String name) {
         this.name = name;
         this.session = DriverSettings.connect(config, name);
-        session.setSchemaMetadataEnabled(false);
+        Async.detach(session.setSchemaMetadataEnabled(false).toCompletableFuture());
     }
 
     void run(SimpleStatement statement) {

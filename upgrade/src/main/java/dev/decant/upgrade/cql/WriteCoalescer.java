@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.cql.BatchableStatement;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,8 +97,10 @@ final class WriteCoalescer {
 
         /** Returns the next batch, empty. */
         Batch send() {
-            keyspace.execute(statement(), bytes <= SMALL_BYTES ? StatementProfile.QUICK : StatementProfile.HEAVY)
-                    .whenComplete((answer, failure) -> parts.forEach(part -> answer(part.caller(), failure)));
+            Async.whenEnded(
+                    keyspace.execute(
+                            statement(), bytes <= SMALL_BYTES ? StatementProfile.QUICK : StatementProfile.HEAVY),
+                    (answer, failure) -> parts.forEach(part -> answer(part.caller(), failure)));
             return new Batch();
         }
 

@@ -76,7 +76,7 @@ final class LateDeletions {
         if (look == null) {
             look = requireNone(table);
             looks.put(table, look);
-            Async.bestEffort(look).thenRun(() -> looks.remove(table));
+            Async.detach(Async.bestEffort(look).thenRun(() -> looks.remove(table)));
         }
         return age < TRUSTED_FOR.toNanos() ? Async.done() : look;
     }

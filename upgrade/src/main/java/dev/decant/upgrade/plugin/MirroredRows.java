@@ -140,7 +140,7 @@ final class MirroredRows implements RowStore {
         if (last.onRing.getNow(Optional.empty()).isPresent() && now - last.askedAt > LOOK_AGAIN_AFTER.toNanos()) {
             last.askedAt = now;
             CompletableFuture<Optional<OldStorages.Entry>> again = storages.uncopied(storage);
-            Async.bestEffort(again.thenAccept(ring -> last.onRing = ring.isEmpty() ? again : last.onRing));
+            Async.detach(again.thenAccept(ring -> last.onRing = ring.isEmpty() ? again : last.onRing));
         }
         return last.onRing;
     }

@@ -88,7 +88,7 @@ final class StorageCopies implements MoverPlugin {
         List<PeriodicTask> routines = List.of(
                 new PeriodicTask(ports, () -> rest, () -> isOver() ? Async.done() : queue(membership)),
                 new PeriodicTask(ports, () -> SHORTEST_REST, () -> isOver() ? Async.done() : report()));
-        whenWhole().thenRun(() -> routines.forEach(PeriodicTask::stop));
+        Async.detach(whenWhole().thenRun(() -> routines.forEach(PeriodicTask::stop)));
         return routines;
     }
 
@@ -113,7 +113,7 @@ final class StorageCopies implements MoverPlugin {
                 String id = entry.storage().id();
                 BooleanSupplier isOwn = () -> isOfThisSite(entry) && membership.owns(id);
                 if (isOwn.getAsBoolean() && queued.add(id)) {
-                    turns.pass(() -> copy(entry, isOwn)).whenComplete((ended, failure) -> queued.remove(id));
+                    Async.whenEnded(turns.pass(() -> copy(entry, isOwn)), (ended, failure) -> queued.remove(id));
                 }
             }
             return left.isEmpty() ? UpgradeStage.DONE.record(ports.metadata()) : Async.done();
@@ -155,7 +155,7 @@ final class StorageCopies implements MoverPlugin {
         return Async.map(asked, storages::uncopied).thenAccept(found -> {
             List<OldStorages.Entry> left =
                     found.stream().flatMap(Optional::stream).toList();
-            left.forEach(entry -> copy(entry, () -> isOfThisSite(entry)));
+            left.forEach(entry -> Async.detach(copy(entry, () -> isOfThisSite(entry))));
             if (!left.isEmpty()) {
                 throw new Unavailable("the upgrade to copy this table from Cassandra");
             }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.role.MoverPlugin;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.UpgradePlugin;
 import dev.decant.server.UpgradeStage;
 import dev.decant.server.UpgradeWatch;
@@ -25,7 +26,7 @@ public final class Takeover implements UpgradePlugin {
         RingClient rings = new RingClient(config, loop);
         OldStorages storages = new OldStorages(own.metadata());
         // Requests that began on both stores may end first.
-        watch.when(UpgradeStage.DONE).thenRun(() -> loop.after(Duration.ofMinutes(1), rings::close));
+        Async.detach(watch.when(UpgradeStage.DONE).thenRun(() -> loop.after(Duration.ofMinutes(1), rings::close)));
         LateDeletions lateDeletions = new LateDeletions(
                 loop, own.metadata()::read, rings::readCatalog, () -> watch.hasReached(UpgradeStage.COPYING));
         Ports ports = new Ports(
