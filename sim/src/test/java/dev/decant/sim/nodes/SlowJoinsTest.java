@@ -5,9 +5,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.sim.World;
+import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,41 @@ class SlowJoinsTest {
 
         world.runFor(ofSeconds(35));
         assertThat(joiner.node().report().waitingFor()).contains("catching up").doesNotContain("east-hot2");
+    }
+
+    @Test
+    void aDrainDoesNotWaitForAFillWhosePiecesTheOthersHave() {
+        drainAmidAFill(call -> false);
+        assertThat(joiner.node().replicas()).isEmpty();
+
+        world.nodes().network().intercept(call -> false);
+        store.end();
+    }
+
+    @Test
+    void butKeepsTheLastCopyOfAPiece() {
+        drainAmidAFill(call ->
+                call.call().kind().equals(TransferCalls.LOAD) && !call.address().equals("east-hot1"));
+        assertThat(joiner.node().replicas()).hasSize(1);
+
+        world.nodes().network().intercept(call -> false);
+        store.end();
+    }
+
+    private void drainAmidAFill(Predicate<SimulatedNetwork.Exchange> isLost) {
+        store.create("moving", "cold", 1);
+        for (int number = 0; number < 20; number++) {
+            store.put("east", "moving", "k" + number, "v" + number);
+        }
+        world.runFor(ofSeconds(30));
+        world.nodes().network().intercept(call -> call.call().kind().equals(TransferCalls.VERIFY) || isLost.test(call));
+        store.move("moving", "hot", 1);
+        world.runFor(ofSeconds(5));
+
+        SimulatedNode spare = world.nodes().addNode("east", "hot");
+        store.ask(role -> role.nodes().add(spare.self()).thenCompose(role.nodes()::order));
+        store.ask(role -> role.nodes().drain("east-hot1").thenCompose(role.nodes()::order));
+        world.runFor(ofSeconds(60));
     }
 
     private void putMegabytes(int count) {

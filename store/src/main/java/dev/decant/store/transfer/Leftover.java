@@ -36,6 +36,7 @@ public final class Leftover {
     private final LocalReplica run;
     private final Carrier carrier;
     private final Salvage salvage;
+    private final SparePieces sparePieces;
     private final Set<State> carried = new HashSet<>();
 
     Leftover(Workbench bench, Carrier carrier, Salvage salvage) {
@@ -43,6 +44,7 @@ public final class Leftover {
         this.run = bench.run();
         this.carrier = carrier;
         this.salvage = salvage;
+        this.sparePieces = new SparePieces(bench);
     }
 
     /** One attempt. Says whether the folder may be deleted, which holds only for this turn of the loop. */
@@ -108,10 +110,12 @@ public final class Leftover {
             return carrier.carry(carry, run::isOpen).thenApply(outcome -> true);
         }
         // A whole copy waits until the site has one again, or it is purged. So do the pieces of a fill, whose source
-        // may be lost.
+        // may be lost, unless a voter has them too.
         return own.shard.state() == ShardState.UNFILLED
                         && quorum.stream().allMatch(it -> it.vector().covers(own.lastLogged))
                 ? bench.read(Optional.empty(), snapshot -> !snapshot.mayHaveUnloggedRows(shard))
+                        .thenCompose(hasNone ->
+                                hasNone ? CompletableFuture.completedFuture(true) : sparePieces.areAllIn(shard))
                 : isEmpty(shard);
     }
 
