@@ -87,15 +87,20 @@ final class Join {
                         : Async.done())
                 .thenRun(this::requireQuorums)
                 .thenCompose(agreed ->
-                        core.context().isAdmitted(view) && !core.roster().owesAdmission()
-                                ? Async.done()
-                                : core.roster().admit())
+                        core.context().isAdmitted(view) && !core.roster().owesAdmission() ? Async.done() : admit())
                 .thenCompose(admitted -> hasVoted ? Async.done() : stayShut())
                 .thenApply(open -> {
                     meetings.requireLatestTerm();
                     fills.copyWhileVoting(missed);
                     return meetings.term();
                 });
+    }
+
+    /** Its disk began empty, but lacks nothing now. If it stopped between its admission and its vote, the signs would make that a lost one. */
+    private CompletableFuture<Void> admit() {
+        return core.queue()
+                .submit(Commit::dropLossSigns)
+                .thenCompose(synced -> core.roster().admit());
     }
 
     /** Any choice is safe. But only with the latest holders whose terms are out can the answers make a quorum. */
