@@ -2,7 +2,6 @@
 // The feed must then give b's change, as b is read and written again. Once a is mended too, no acknowledged change may come again.
 // Promises: C10, C22, C25. CONTROL=1 does not move b.
 // cluster: --sites 1 --nodes 1 --servers 1 --movers 1 --frugal --lease 3s --node-heap 256
-// expected to fail
 'use strict';
 const {of, east, command, call, create, kill, start, say, sleep, until, must, promise, probe} = require('../lib');
 

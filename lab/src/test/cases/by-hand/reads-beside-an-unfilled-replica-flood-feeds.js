@@ -1,9 +1,8 @@
 // Promises C22 and C11 (API.md: "A move's copy of unchanged rows reports nothing"; api.md: a move repeats only keys written just before or during it).
-// A node misses a move, and returns while a neighbour is down. Clients only read. The feeds of both sites then report unchanged, acknowledged keys.
-// Cause: the unfilled replica seconds the filled one (Quorums.awaitFill), and QuorumRows.writeBack writes each row that it lacks to both, which log it.
+// A node misses a move, and returns while a neighbour is down. Clients only read. The feeds of both sites must not report unchanged, acknowledged keys.
+// The unfilled replica seconds the filled one, and is given each row that it lacks.
 // CONTROL=1 leaves the neighbour up.
 // cluster: --sites 2 --nodes 3 --shared-ring --servers 1 --movers 1 --node-heap 256 --frugal
-// expected to fail
 'use strict';
 const {of, east, west, sleep, must, range, say, noise, call, until, create, write, kill, decant, starting, readyz, listens, documents, promise, probe} = require('../lib');
 async function drain(server) {

@@ -1,9 +1,7 @@
 package dev.decant.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.feeds.Feed;
@@ -12,13 +10,8 @@ import dev.decant.operations.feeds.FeedPosition;
 import dev.decant.operations.feeds.FeedProgress;
 import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.operations.feeds.Feeds;
-import dev.decant.operations.role.ServerRole;
-import dev.decant.operations.tables.MoveRequest;
-import dev.decant.protocol.catalog.Order;
-import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
 import java.util.List;
@@ -30,11 +23,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class FeedsTest {
-    private final World world = World.small(1, List.of("east"));
-    private final Deployment deployment =
-            new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {})).ready();
-    private final SimulatedProcess<ServerRole> server = deployment.servers().get(0);
+class FeedsTest extends FeedSite {
+    FeedsTest() {
+        super(World.small(1, List.of("east")));
+    }
 
     @Test
     void rowsOfOverAMebibyteAllCome() {
@@ -116,11 +108,9 @@ class FeedsTest {
     void aTableWhoseMirrorIsSilentHoldsUpNoOtherOfItsGroup() {
         world.await(server.ask(role -> role.tables().create("hot2", "hot", 16, Optional.empty(), "test")));
         Feed feed = feedOf("hot");
-        MoveRequest held = new MoveRequest(
-                Optional.of("cold"), Optional.empty(), new Order.Terms(Duration.ZERO, true, 0, ""), Optional.empty());
         put("hot", "stuck", 1);
         world.runFor(Duration.ofMinutes(1));
-        world.await(server.ask(role -> role.moves().start(TableRef.named("hot"), held, "test")));
+        move("hot", "cold", true);
         world.runFor(Duration.ofMinutes(1));
         world.nodes()
                 .nodesOf("cold", 0)
@@ -139,14 +129,12 @@ class FeedsTest {
     void aMendedTableDoesNotWaitForAnotherOfItsGroup() {
         world.await(server.ask(role -> role.tables().create("hot2", "hot", 16, Optional.empty(), "test")));
         Feed feed = feedOf("hot");
-        MoveRequest held = new MoveRequest(
-                Optional.of("cold"), Optional.empty(), new Order.Terms(Duration.ZERO, true, 0, ""), Optional.empty());
         put("hot", "stuck", 1);
         List<String> keys = IntStream.range(0, 50).mapToObj(it -> "k" + it).toList();
         keys.forEach(key -> put("hot2", key, 1));
         world.runFor(Duration.ofMinutes(1));
-        world.await(server.ask(role -> role.moves().start(TableRef.named("hot"), held, "test")));
-        var move = world.await(server.ask(role -> role.moves().start(TableRef.named("hot2"), held, "test")));
+        move("hot", "cold", true);
+        var move = move("hot2", "cold", true);
         world.runFor(Duration.ofMinutes(1));
         world.nodes()
                 .nodesOf("cold", 0)
@@ -157,8 +145,39 @@ class FeedsTest {
         put("hot2", "mended", 1);
         given.addAll(consume(feed));
 
-        assertThat(given).contains("mended");
-        assumeTrue(given.containsAll(keys), "expected to fail: a detour has one position for all that it passes over");
+        assertThat(given).contains("mended").containsAll(keys);
+        world.runFor(Duration.ofMinutes(11));
+        assertThat(consume(feed)).containsExactly("stuck");
+        assertThat(world.await(read(feed)).isCaughtUp()).isTrue();
+    }
+
+    @Test
+    void aCallThatIsCutShortHasNotCaughtUp() {
+        Feed feed = feedOf("hot");
+        put("hot", "k", 1);
+
+        FeedPage page = world.await(server.ask(role ->
+                role.feeds().read(feed, new FeedQuery("stopping", "hot", 0, 1, 100, Duration.ZERO), () -> false)));
+
+        assertThat(page.changes()).isEmpty();
+        assertThat(page.isCaughtUp()).isFalse();
+    }
+
+    @Test
+    void norHasOneThatReadsPastUnacknowledgedChanges() {
+        Feed feed = feedOf("hot");
+        put("hot", "k", 1);
+        FeedPage first = world.await(read(feed));
+
+        FeedPage ahead = world.await(server.ask(role -> role.feeds()
+                .read(
+                        feed,
+                        new FeedQuery("ahead", "hot", 0, 1, 100, Duration.ZERO),
+                        Optional.of(first.ack()),
+                        () -> true)));
+
+        assertThat(ahead.changes()).isEmpty();
+        assertThat(ahead.isCaughtUp()).isFalse();
     }
 
     @Test
@@ -174,39 +193,5 @@ class FeedsTest {
         assertThat(world.await(feeds.list())).isEmpty();
         Feed anew = world.await(feeds.create("f", "", world.await(feeds.generationOf("f")), () -> {}));
         assertThat(world.await(feeds.list())).containsExactly(anew);
-    }
-
-    /** The keys that a dozen calls give, some of which may fail. */
-    private Set<String> consume(Feed feed) {
-        Set<String> keys = new TreeSet<>();
-        for (int calls = 0; calls < 12; calls++) {
-            world.await(Async.bestEffort(read(feed).thenCompose(page -> {
-                page.changes().forEach(it -> keys.add(it.row().key().text()));
-                return server.ask(role -> role.feeds().acknowledge(feed, page.ack()));
-            })));
-        }
-        return keys;
-    }
-
-    /** Of a new table that is named as its placement. */
-    private Feed feedOf(String name) {
-        world.await(server.ask(role -> role.tables().create(name, name, 1, Optional.empty(), "test")));
-        world.runFor(Duration.ofMinutes(1));
-        return world.await(server.ask(role -> role.feeds().create(name, name)));
-    }
-
-    private void put(String table, String key, int bytes) {
-        byte[] text = ("{\"x\":\"" + "x".repeat(bytes) + "\"}").getBytes(UTF_8);
-        world.await(server.ask(role -> role.documents().put(TableRef.named(table), Key.of(key), text)));
-    }
-
-    private CompletableFuture<FeedPage> read(Feed feed) {
-        return read(feed, feed.tablePrefix());
-    }
-
-    /** Each feed has a reader of its own. */
-    private CompletableFuture<FeedPage> read(Feed feed, String scope) {
-        return server.ask(role ->
-                role.feeds().read(feed, new FeedQuery(feed.name(), scope, 0, 1, 100, Duration.ZERO), () -> true));
     }
 }

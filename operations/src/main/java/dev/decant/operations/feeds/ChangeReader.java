@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -42,11 +44,11 @@ final class ChangeReader {
         /** Is shown each entry's position in turn, with its change if it has one. It says false if it has no room for that. */
         boolean take(LogVector entry, Optional<FeedPage.Changed> change);
 
-        /** Such an entry has no change. */
-        boolean hasHad(LogVector entry, String storage);
+        /** Any other entry has no change: it has been given, or its storage is being passed over. */
+        boolean wants(LogVector entry, String storage);
 
         /** Whether it goes on without the changes of a storage that cannot be read. */
-        boolean passesOver(String storage);
+        boolean passesOver(String storage, Throwable failure);
     }
 
     private record Entry(Shard shard, RowHead head, LogVector position, boolean isNews) {}
@@ -75,6 +77,15 @@ final class ChangeReader {
                         () -> reading.hasRoom && !reading.hasMetFailure && reading.taken < reading.entries.size(),
                         reading::readSome)
                 .thenApply(ended -> reading.hasRoom && reading.taken == reading.entries.size());
+    }
+
+    private Supplier<CompletableFuture<?>> probeOf(Shard shard, Key key) {
+        return () -> tables.with(
+                shard.storage(), table -> documents.rows(table, List.of(key), BYTES_AT_ONCE), Optional.empty());
+    }
+
+    FailingShards failing() {
+        return failing;
     }
 
     private static List<Key> keysOf(Stream<RowHead> heads) {
@@ -106,7 +117,7 @@ final class ChangeReader {
                             series.shard(),
                             series.heads().get(i),
                             position,
-                            !taker.hasHad(position, series.shard().storage())));
+                            taker.wants(position, series.shard().storage())));
                 }
             }
         }
@@ -141,22 +152,21 @@ final class ChangeReader {
             if (hasMetFailure) {
                 return completedFuture(false);
             }
-            List<Key> first = List.of(heads.get(0).key());
-            return failing.requireMended(
-                            shard,
-                            () -> tables.with(
-                                    shard.storage(),
-                                    table -> documents.rows(table, first, BYTES_AT_ONCE),
-                                    Optional.empty()))
+            Supplier<CompletableFuture<?>> probe = probeOf(shard, heads.get(0).key());
+            return failing.requireMended(shard, probe)
                     .thenCompose(mended -> tables.with(
                                     shard.storage(), table -> reads.pass(() -> readRows(table, shard, heads)), true)
+                            // A failed write that full disks cannot take must not hold up the entries before it.
+                            .exceptionallyCompose(failure -> heads.size() > 1 && Reason.of(failure) == Reason.FULL
+                                    ? completedFuture(false)
+                                    : failedFuture(failure))
                             .whenComplete((fits, failure) -> {
                                 if (failure != null) {
                                     hasMetFailure = true;
-                                    failing.note(shard, Async.cause(failure));
+                                    failing.note(shard, Async.cause(failure), probe);
                                 }
                             }))
-                    .exceptionallyCompose(failure -> taker.passesOver(shard.storage())
+                    .exceptionallyCompose(failure -> taker.passesOver(shard.storage(), Async.cause(failure))
                             ? Async.bestEffort(failedFuture(failure)).thenApply(passed -> true)
                             : failedFuture(failure));
         }
@@ -164,7 +174,8 @@ final class ChangeReader {
         void offer(Entry entry) {
             // A key that has only been claimed has no state yet.
             Optional<FeedPage.Changed> change = Optional.ofNullable(found.get(new Place(entry.shard, entry.head.key())))
-                    .filter(it -> entry.isNews && it.row().micros() > 0);
+                    .filter(it -> taker.wants(entry.position, entry.shard.storage())
+                            && it.row().micros() > 0);
             hasRoom = hasRoom && taker.take(entry.position, change);
             taken++;
         }

@@ -3,25 +3,32 @@ package dev.decant.operations.feeds;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Tag;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * For every entry that the vector covers, the feed has given its key's state, or a later one.
  *
  * @param seat of the replica that was read last. Another one's log has the same writes at other positions, and repeats some
- * @param detour how far it has read on past tables that could not be read. It vouches for the entries of all others
- * @param passedOver the storages of those tables
+ * @param detour how far it has read on past tables that could not be read. It vouches for the entries of all storages without a lag
+ * @param saves how often a detour has been stored, as one whose lags catch up comes no further
  */
 public record FeedPosition(
         @Tag(1) long group,
         @Tag(2) LogVector vector,
         @Tag(3) int seat,
-        @Tag(64) Optional<LogVector> detour,
-        @Tag(65) List<String> passedOver) {
+        @Tag(66) Optional<LogVector> detour,
+        @Tag(67) List<Lag> lags,
+        @Tag(68) long saves) {
+    /** @param beyond where one storage stands, in the logs in which that is further than the position's vector */
+    public record Lag(@Tag(1) String storage, @Tag(2) LogVector beyond) {}
+
     FeedPosition(long group, LogVector vector, int seat) {
-        this(group, vector, seat, Optional.empty(), List.of());
+        this(group, vector, seat, Optional.empty(), List.of(), 0);
     }
 
     /** In a group that is younger than the feed. */
@@ -30,55 +37,69 @@ public record FeedPosition(
     }
 
     FeedPosition raise(LogVector read, int from) {
-        return new FeedPosition(group, vector.raise(read), from, detour, passedOver);
+        return raise(read, from, List.of());
     }
 
-    FeedPosition raiseDetour(LogVector read) {
-        return new FeedPosition(group, vector, seat, Optional.of(detouredTo().raise(read)), passedOver);
-    }
-
-    FeedPosition passingOver(List<String> storages) {
-        return new FeedPosition(
-                group,
-                vector,
-                seat,
-                detour,
-                Stream.concat(passedOver.stream(), storages.stream()).distinct().toList());
-    }
-
-    FeedPosition withoutDetour() {
-        return new FeedPosition(group, vector, seat);
-    }
-
-    LogVector detouredTo() {
-        return detour.orElse(LogVector.EMPTY);
-    }
-
-    boolean hasDetour() {
-        return !vector.covers(detouredTo());
-    }
-
-    LogVector furthest() {
-        return vector.raise(detouredTo());
-    }
-
-    boolean covers(FeedPosition other) {
-        return vector.covers(other.vector) && furthest().covers(other.detouredTo());
+    /** @param held the storages whose entries were passed over, and which stay where they are */
+    FeedPosition raise(LogVector read, int from, Collection<String> held) {
+        Map<String, LogVector> each = lagging();
+        each.replaceAll((storage, at) -> held.contains(storage) ? at : at.raise(read));
+        held.forEach(storage -> each.putIfAbsent(storage, furthest()));
+        return standingAt(furthest().raise(read), each, from, saves);
     }
 
     FeedPosition merge(FeedPosition other) {
-        FeedPosition both = raise(other.vector, other.progress() > progress() ? other.seat : seat)
-                .raiseDetour(other.detouredTo())
-                .passingOver(other.passedOver);
-        return both.hasDetour() ? both : both.withoutDetour();
+        Map<String, LogVector> each = lagging();
+        Map<String, LogVector> theirs = other.lagging();
+        theirs.keySet().forEach(storage -> each.putIfAbsent(storage, furthest()));
+        each.replaceAll((storage, at) -> at.raise(theirs.getOrDefault(storage, other.furthest())));
+        return standingAt(
+                furthest().raise(other.furthest()),
+                each,
+                progressOf(other.furthest()) > progressOf(furthest()) ? other.seat : seat,
+                Math.max(saves, other.saves));
     }
 
-    /** Greater for a position that covers this one. */
-    long progress() {
-        return progressOf(vector);
+    private FeedPosition standingAt(LogVector furthest, Map<String, LogVector> each, int from, long saved) {
+        LogVector least = each.values().stream().reduce(furthest, LogVector::lower);
+        List<Lag> behind = each.entrySet().stream()
+                .filter(it -> !it.getValue().covers(furthest))
+                .map(it -> new Lag(it.getKey(), it.getValue().beyond(least)))
+                .toList();
+        return new FeedPosition(
+                group, least, from, Optional.of(furthest).filter(it -> !behind.isEmpty()), behind, saved);
     }
 
-    static long progressOf(LogVector vector) {
+    /** Where each storage stands that has not come as far as {@link #furthest}. */
+    Map<String, LogVector> lagging() {
+        Map<String, LogVector> each = new TreeMap<>();
+        lags.forEach(it -> each.put(it.storage, vector.raise(it.beyond)));
+        return each;
+    }
+
+    LogVector furthest() {
+        return detour.orElse(vector);
+    }
+
+    boolean covers(FeedPosition other) {
+        FeedPosition both = merge(other);
+        return both.furthest().equals(furthest()) && both.lagging().equals(lagging());
+    }
+
+    /** A detour has a row of its own, so that it never displaces a vector. Earlier releases pass over that row. */
+    Stream<FeedPosition> asRows() {
+        FeedPosition plain = new FeedPosition(group, vector, seat);
+        return detour.isEmpty()
+                ? Stream.of(plain)
+                : Stream.of(plain, new FeedPosition(group, vector, seat, detour, lags, saves + 1));
+    }
+
+    /** Of one of {@link #asRows}. It is greater for a row that is to replace this one. */
+    long stamp() {
+        return progressOf(furthest()) + saves;
+    }
+
+    private static long progressOf(LogVector vector) {
         return 1 + vector.logs().stream().mapToLong(vector::at).sum();
     }
 }

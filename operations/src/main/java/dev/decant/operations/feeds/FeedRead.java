@@ -14,9 +14,11 @@ import dev.decant.store.quorum.GroupLogs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +38,8 @@ final class FeedRead {
     /** Bounds the size of an ack. */
     private static final int GROUPS_WITH_CHANGES = 48;
 
-    /** In each group. So does this. */
-    private static final int MOST_PASSED_OVER = 256;
+    /** So does this, on the storages that one group passes over, and on those of all groups in an ack. */
+    private static final int MOST_LAGS = 1024;
 
     /** After its patience, a call goes on for so long through entries that give no change, such as those of other tables. */
     private static final Duration OVERTIME = Duration.ofSeconds(5);
@@ -65,11 +67,11 @@ final class FeedRead {
         boolean hasChanges;
         boolean isWatched;
 
-        /** Since one of its tables has failed, it reads on for the others. */
-        boolean needsDetour;
+        /** The storages that it does without until it has rested. */
+        final Set<String> stuck = new HashSet<>();
 
-        /** Fixed when a read begins, since a watch may end during it. */
-        boolean isOnDetour;
+        /** Lagging storages that have come to the end of a replica's log, while it still reads for others. */
+        final Set<String> served = new HashSet<>();
 
         /** Once it is being made sure of: all that this site had acknowledged. */
         @Nullable
@@ -81,6 +83,12 @@ final class FeedRead {
         Cursor(FeedPosition stored) {
             this.stored = stored;
             this.position = stored;
+        }
+
+        Map<String, LogVector> toCatchUp() {
+            Map<String, LogVector> lagging = position.lagging();
+            lagging.keySet().removeIf(it -> stuck.contains(it) || served.contains(it));
+            return lagging;
         }
     }
 
@@ -208,10 +216,28 @@ final class FeedRead {
 
     /** A group that fails holds up no other. Only a feed that has expired fails the whole call. */
     private CompletableFuture<Void> read(Cursor cursor, int limit) {
+        cursor.failure = cursor.stuck.isEmpty() ? null : cursor.failure;
+        return parts.changes
+                .failing()
+                .among(cursor.stored.group(), cursor.toCatchUp().keySet())
+                .thenCompose(failing -> {
+                    failing.forEach((storage, failure) -> {
+                        cursor.stuck.add(storage);
+                        cursor.failure = failure;
+                    });
+                    // By chance, so that a storage which keeps failing cannot keep another from its turn.
+                    List<LogVector> starts = List.copyOf(cursor.toCatchUp().values());
+                    return read(
+                            cursor,
+                            starts.isEmpty()
+                                    ? cursor.position.furthest()
+                                    : starts.get(parts.loop.random().nextInt(starts.size())),
+                            limit);
+                });
+    }
+
+    private CompletableFuture<Void> read(Cursor cursor, LogVector since, int limit) {
         FeedPosition from = cursor.position;
-        cursor.isOnDetour = cursor.needsDetour;
-        LogVector since = cursor.isOnDetour ? from.furthest() : from.vector();
-        cursor.failure = cursor.isOnDetour ? cursor.failure : null;
         return goalOf(cursor)
                 .thenCompose(seat ->
                         parts.logs.entries(from.group(), seat, new LogCalls.AskEntries(since, query.scope(), limit)))
@@ -220,7 +246,7 @@ final class FeedRead {
                         parts.silent.add(from.group());
                     }
                 })
-                .thenCompose(page -> page.body().isTooLate() ? failedFuture(expired(feed)) : take(cursor, page))
+                .thenCompose(page -> page.body().isTooLate() ? failedFuture(expired(feed)) : take(cursor, since, page))
                 .exceptionallyCompose(failure -> failed(cursor, failure));
     }
 
@@ -237,23 +263,23 @@ final class FeedRead {
                 });
     }
 
-    private CompletableFuture<Void> take(Cursor cursor, Answer<LogCalls.Entries> page) {
-        Progress progress = new Progress(cursor, page.from().seat());
+    private CompletableFuture<Void> take(Cursor cursor, LogVector since, Answer<LogCalls.Entries> page) {
+        Progress progress = new Progress(cursor, since, page.from().seat());
         return parts.changes
                 .read(page, query.scope(), progress)
-                .whenComplete((isWhole, failure) -> {
-                    if (failure != null && !cursor.isOnDetour) {
-                        cursor.needsDetour = true;
-                        due.add(cursor);
-                    }
-                })
+                .whenComplete((isWhole, failure) ->
+                        progress.reach(failure == null && isWhole ? page.body().reached() : LogVector.EMPTY))
                 .thenAccept(isWhole -> {
-                    if (isWhole) {
-                        progress.reach(page.body().reached());
-                    }
-                    if (!isWhole || page.body().hasMore()) {
+                    boolean isAtEnd = isWhole && !page.body().hasMore();
+                    progress.lagging.keySet().stream()
+                            .filter(it -> isAtEnd && !progress.held.contains(it))
+                            .forEach(cursor.served::add);
+                    if (!isAtEnd || !cursor.toCatchUp().isEmpty()) {
                         due.add(cursor);
-                    } else if (!cursor.isOnDetour
+                        return;
+                    }
+                    cursor.served.clear();
+                    if (cursor.failure == null
                             && cursor.goal != null
                             && !cursor.position.vector().covers(cursor.goal)) {
                         throw new Unavailable(page.from() + " is catching up, and its neighbours do not answer");
@@ -261,42 +287,75 @@ final class FeedRead {
                 });
     }
 
+    private int lagsOfAckWith(Cursor cursor) {
+        return cursors.stream()
+                .filter(it -> it.hasChanges || it.equals(cursor))
+                .mapToInt(it -> Math.max(it.position.lags().size(), it.stuck.size()))
+                .sum();
+    }
+
     /** Moves a cursor through one page. */
     private final class Progress implements ChangeReader.Taker {
         final Cursor cursor;
         final int seat;
+        final Map<String, LogVector> lagging;
+        final LogVector furthest;
 
-        Progress(Cursor cursor, int seat) {
+        /** The storages that stay where they are: they cannot be read, or stand before the page. */
+        final Set<String> held;
+
+        LogVector taken = LogVector.EMPTY;
+
+        Progress(Cursor cursor, LogVector since, int seat) {
             this.cursor = cursor;
             this.seat = seat;
+            this.lagging = cursor.position.lagging();
+            this.furthest = cursor.position.furthest();
+            this.held = new HashSet<>(cursor.stuck);
+            lagging.entrySet().stream()
+                    .filter(it -> !it.getValue().covers(since))
+                    .forEach(it -> held.add(it.getKey()));
         }
 
         void reach(LogVector read) {
-            cursor.position = cursor.isOnDetour ? cursor.position.raiseDetour(read) : cursor.position.raise(read, seat);
+            cursor.position = cursor.position.raise(taken.raise(read), seat, held);
+            taken = LogVector.EMPTY;
+        }
+
+        boolean fitsInAck() {
+            return cursor.hasChanges || gathered.isEmpty() || lagsOfAckWith(cursor) <= MOST_LAGS;
         }
 
         @Override
         public boolean take(LogVector entry, Optional<FeedPage.Changed> change) {
-            if (change.isPresent() && !gathered.add(change.get(), query.limit())) {
+            if (change.isPresent() && !(fitsInAck() && gathered.add(change.get(), query.limit()))) {
                 return false;
             }
             cursor.hasChanges |= change.isPresent();
-            reach(entry);
+            taken = taken.raise(entry);
             return true;
         }
 
         @Override
-        public boolean hasHad(LogVector entry, String storage) {
-            return cursor.position.detouredTo().covers(entry)
-                    && !cursor.position.passedOver().contains(storage);
+        public boolean wants(LogVector entry, String storage) {
+            return !held.contains(storage)
+                    && !lagging.getOrDefault(storage, furthest).covers(entry);
         }
 
+        /** The other lags then wait too, as each might take a timeout. */
         @Override
-        public boolean passesOver(String storage) {
-            FeedPosition passing = cursor.position.passingOver(List.of(storage));
-            boolean passes = cursor.isOnDetour && passing.passedOver().size() <= MOST_PASSED_OVER;
-            cursor.position = passes ? passing : cursor.position;
-            return passes;
+        public boolean passesOver(String storage, Throwable failure) {
+            reach(LogVector.EMPTY);
+            cursor.stuck.addAll(lagging.keySet());
+            cursor.failure = failure;
+            hasAnyFailed = true;
+            if (failure instanceof RequestRefused
+                    || (lagsOfAckWith(cursor) >= MOST_LAGS && !cursor.stuck.contains(storage))) {
+                return false;
+            }
+            cursor.stuck.add(storage);
+            held.add(storage);
+            return true;
         }
     }
 
@@ -325,7 +384,8 @@ final class FeedRead {
                 .thenRun(() -> {
                     cursor.isWatched = false;
                     if (nanosLeft() > 0) {
-                        cursor.needsDetour = false;
+                        cursor.stuck.clear();
+                        cursor.served.clear();
                         due.add(cursor);
                         woken.complete(null);
                     }

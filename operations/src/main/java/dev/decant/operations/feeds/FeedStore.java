@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A site's feeds and their positions, in its own catalog. */
 record FeedStore(MetadataStore metadata, int pageLines) {
@@ -107,9 +106,8 @@ record FeedStore(MetadataStore metadata, int pageLines) {
     /** A position never gives way to one that it covers. Of two that race otherwise, one is lost, and its changes come again. */
     CompletableFuture<Void> save(FeedAck ack) {
         List<MetadataRow> rows = ack.positions().stream()
-                .flatMap(FeedStore::apart)
-                .map(it -> new MetadataRow(
-                        keyOf(it, ack.scope()), FeedPosition.progressOf(it.furthest()), Tagged.encode(it)))
+                .flatMap(FeedPosition::asRows)
+                .map(it -> new MetadataRow(keyOf(it, ack.scope()), it.stamp(), Tagged.encode(it)))
                 .toList();
         List<Integer> starts = IntStream.iterate(0, at -> at < rows.size(), at -> at + LINES_IN_A_WRITE)
                 .boxed()
@@ -121,17 +119,12 @@ record FeedStore(MetadataStore metadata, int pageLines) {
                         positionsOf(ack.feed()), rows.subList(at, Math.min(rows.size(), at + LINES_IN_A_WRITE))));
     }
 
-    /** A detour has a row of its own, so that it never displaces a vector. Earlier releases pass over that row. */
-    private static Stream<FeedPosition> apart(FeedPosition it) {
-        return it.hasDetour() ? Stream.of(it.withoutDetour(), it) : Stream.of(it.withoutDetour());
-    }
-
     CompletableFuture<Void> erasePositions(long feed) {
         return metadata.erase(positionsOf(feed), "0", "g", Version.GREATEST_MICROS);
     }
 
     private static String keyOf(FeedPosition position, String scope) {
-        return Group.nameOf(position.group()) + (position.hasDetour() ? "!" : " ") + scope;
+        return Group.nameOf(position.group()) + (position.detour().isPresent() ? "!" : " ") + scope;
     }
 
     private static MetadataPartition positionsOf(long feed) {

@@ -245,7 +245,10 @@ public final class Documents {
 
     /** For a feed: the rows of these keys, which ascend, with deletion markers. See {@link RowStore#readAll}. */
     public CompletableFuture<Optional<List<Row>>> rows(TableRef table, List<Key> keys, long mostBytes) {
-        return guard.run(table, view -> serving(view).readAll(keys, mostBytes));
+        return guard.run(table, view -> {
+            sites.requireNotRetired();
+            return forReads(table.name(), view).readAll(keys, mostBytes);
+        });
     }
 
     /** Gives the live storages rows that some replica of one of the table's copies has, as a late carry would. Gives those that count. */

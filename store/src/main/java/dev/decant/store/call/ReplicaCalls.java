@@ -37,6 +37,10 @@ public final class ReplicaCalls {
     public static final Call<Cover, Marks> COVER =
             new Call<>(5, "cover", Callee.VOTER, Lane.STREAM, Cover.class, Marks.class);
 
+    /** The heads of those rows that only a fill has brought. It gives none unless a neighbour is known to have had the same fill. */
+    public static final Call<Read, Found> FILLED_HEADS =
+            new Call<>(9, "filled-heads", Callee.VOTER, Lane.CLIENT, Read.class, Found.class);
+
     private ReplicaCalls() {}
 
     /** The request of one of the first three calls. */
@@ -117,30 +121,41 @@ public final class ReplicaCalls {
      * @param next the first key that it says nothing of, if it ended early. That is beyond the first that was asked for,
      *     unless that one is too large. A scan that descends gives its last key instead, so either is a {@linkplain KeySpan cut}
      * @param tooLargeBytes the size of the next row, if that is more than was asked for
+     * @param isSeconding whether it was asked to answer even if unfilled
      */
     public record Found(
             @Tag(1) List<Row> rows,
             @Tag(2) List<RowHead> heads,
             @Tag(3) Optional<Key> next,
-            @Tag(4) int tooLargeBytes) {
+            @Tag(4) int tooLargeBytes,
+            @Tag(64) boolean isSeconding) {
+        public Found(List<Row> rows, List<RowHead> heads, Optional<Key> next, int tooLargeBytes) {
+            this(rows, heads, next, tooLargeBytes, false);
+        }
+
         public Found(List<Row> rows, List<RowHead> heads, Optional<Key> next) {
             this(rows, heads, next, 0);
         }
     }
 
-    /** @param original a client's write, which no other site has yet, so that its entry crosses with its document */
+    /**
+     * @param original a client's write, which no other site has yet, so that its entry crosses with its document
+     * @param isOfFill the rows are among a neighbour's {@link #FILLED_HEADS}, and are not logged
+     */
     public record Write(
             @Tag(1) Shard shard,
             @Tag(2) List<Row> rows,
             @Tag(3) boolean original,
-            @Tag(64) boolean evenIfUnfilled) implements OfRows<Write> {
+            @Tag(64) boolean evenIfUnfilled,
+            @Tag(65) boolean isOfFill)
+            implements OfRows<Write> {
         public Write(Shard shard, List<Row> rows, boolean original) {
-            this(shard, rows, original, false);
+            this(shard, rows, original, false, false);
         }
 
         @Override
         public Write forUnfilled() {
-            return new Write(shard, rows, original, true);
+            return new Write(shard, rows, original, true, isOfFill);
         }
     }
 

@@ -47,6 +47,10 @@ public final class LogVector {
         return Arrays.stream(logs).boxed().toList();
     }
 
+    public int size() {
+        return logs.length;
+    }
+
     public boolean isEmpty() {
         return logs.length == 0;
     }
@@ -63,6 +67,11 @@ public final class LogVector {
     /** The least vector that covers both. */
     public LogVector raise(LogVector other) {
         return covers(other) ? this : combine(other, Math::max);
+    }
+
+    /** Only the logs in which it is further than the other. */
+    public LogVector beyond(LogVector other) {
+        return combine(other, (own, theirs) -> own > theirs ? own : 0);
     }
 
     /** The greatest vector that both cover. */

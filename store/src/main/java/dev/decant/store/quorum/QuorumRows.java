@@ -351,7 +351,7 @@ public final class QuorumRows {
             Optional<Key> end =
                     count == lacking.size() ? next : Optional.of(lacking.get(descending ? count - 1 : count));
             merged.keySet().removeIf(pageUpTo(end, descending).negate());
-            return writeBack(shard, held, merged.values())
+            return writeBack(shard, quorum, held, merged.values())
                     .thenApply(written -> new Found(List.copyOf(merged.values()), List.of(), end));
         });
     }
@@ -381,11 +381,16 @@ public final class QuorumRows {
     }
 
     /** Were a row answered while only one replica has it, a later read at the other two would take it back. */
-    private CompletableFuture<Void> writeBack(Shard shard, List<List<RowHead>> held, Collection<Row> merged) {
+    private CompletableFuture<Void> writeBack(
+            Shard shard, List<Answer<Found>> quorum, List<List<RowHead>> held, Collection<Row> merged) {
         Set<RowHead> onBoth = new HashSet<>(held.get(0));
         onBoth.retainAll(new HashSet<>(held.get(held.size() - 1)));
         List<Row> lacking =
                 merged.stream().filter(row -> !onBoth.contains(row.head())).toList();
-        return Safeguard.WRITE_BACK.holds() ? write(quorums.peers().site(), shard, lacking, false) : Async.done();
+        return Safeguard.WRITE_BACK.holds()
+                ? new SecondedRows(quorums.peers(), limits)
+                        .give(shard, quorum, lacking)
+                        .thenCompose(rest -> write(quorums.peers().site(), shard, rest, false))
+                : Async.done();
     }
 }

@@ -35,6 +35,7 @@ final class ClientCalls {
         handlers.on(ReplicaCalls.READ, (site, read) -> read(read));
         handlers.on(ReplicaCalls.SCAN, (site, scan) -> scan(scan));
         handlers.on(ReplicaCalls.WRITE, (site, write) -> write(write));
+        handlers.on(ReplicaCalls.FILLED_HEADS, (site, read) -> filledHeads(read));
         handlers.on(ReplicaCalls.MARKS, (site, ask) -> {
             onBarrier.accept(site);
             return CompletableFuture.completedFuture(marks(ask.shards()));
@@ -89,7 +90,11 @@ final class ClientCalls {
                                         .isEmpty()) {
                             core.queue().requireRoom();
                         }
-                        commit.write(shard, row, origin);
+                        if (write.isOfFill()) {
+                            commit.writeUnlogged(shard, row);
+                        } else {
+                            commit.write(shard, row, origin);
+                        }
                     }
                 })
                 .thenApply(done -> Call.NOTHING);
@@ -114,6 +119,24 @@ final class ClientCalls {
                     requireHere(core.state().shard(read.shard()), read.evenIfUnfilled());
                     return page.answer();
                 });
+    }
+
+    private CompletableFuture<Found> filledHeads(ReplicaCalls.Read read) {
+        read.keys().forEach(key -> Rows.requireWithin(read.shard(), key));
+        return core.reader()
+                .heads(read.keys().stream()
+                        .map(key -> new Place(read.shard(), key))
+                        .toList())
+                .thenApply(all -> new Found(
+                        List.of(),
+                        fills.isShared(read.shard())
+                                ? all.stream()
+                                        .flatMap(Optional::stream)
+                                        .filter(it -> it.logged() == StoredRow.Logged.NEVER)
+                                        .map(RowReader.Head::head)
+                                        .toList()
+                                : List.of(),
+                        Optional.empty()));
     }
 
     private final class ReadPage {
@@ -157,12 +180,12 @@ final class ClientCalls {
             Optional<Key> next =
                     count < read.keys().size() ? Optional.of(read.keys().get(count)) : Optional.empty();
             if (read.headsOnly()) {
-                return CompletableFuture.completedFuture(new Found(List.of(), heads, next));
+                return CompletableFuture.completedFuture(new Found(List.of(), heads, next, 0, read.evenIfUnfilled()));
             }
             return core.reader().rows(places.subList(0, count), values).thenApply(stored -> {
                 List<Row> rows = new ArrayList<>(stored.size());
                 stored.forEach(it -> it.ifPresent(found -> rows.add(found.row())));
-                return new Found(rows, List.of(), next, tooLargeBytes);
+                return new Found(rows, List.of(), next, tooLargeBytes, read.evenIfUnfilled());
             });
         }
     }
@@ -187,7 +210,7 @@ final class ClientCalls {
                         ? heads.add(Layout.head(key, value))
                         : rows.add(view.row(scan.shard(), key, value));
             });
-            return new Found(rows, heads, next.stream().findFirst());
+            return new Found(rows, heads, next.stream().findFirst(), 0, scan.evenIfUnfilled());
         });
     }
 }

@@ -388,7 +388,10 @@ final class Commit {
         long log = terms.log();
         Layout.LogState old = log(log);
         long last = old.position() + chunk.size();
-        batch.put(Column.LOG, Layout.chunkKey(log, last), Tagged.encode(chunk));
+        batch.put(
+                Column.LOG,
+                Layout.chunkKey(log, last),
+                Tagged.encode(chunk.loggedAfter(old.position(), state.vector())));
         batch.put(Column.LOG, Layout.indexKey(chunk.shard(), log, last), new byte[0]);
         logs.put(log, new Layout.LogState(last, old.bytes() + weight(chunk)));
         appended.add(new LogTail.Appended(last, chunk, rows));

@@ -5,11 +5,15 @@ import dev.decant.store.call.LogCalls;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.ShardRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Reads one page of a replica's logs for a feed. It blocks. */
 final class EntryReader {
+    private record Unread(long log, long micros) {}
+
     private final Snapshot snapshot;
+    private final List<Unread> unread = new ArrayList<>();
     private final LogCalls.AskEntries ask;
     private final List<LogCalls.Series> found = new ArrayList<>();
     private LogVector reached = LogVector.EMPTY;
@@ -28,14 +32,30 @@ final class EntryReader {
 
     LogCalls.Entries read() {
         isTooLate = snapshot.trimmedBeyond(ask.since()).stream().anyMatch(this::isWanted);
-        for (long log : snapshot.heldLogs()) {
-            if (!isCut && !isTooLate) {
-                snapshot.chunks(log, ask.since().at(log), (last, chunk) -> take(log, last, chunk));
-            }
+        findUnread();
+        while (!unread.isEmpty() && !isCut && !isTooLate) {
+            long log = unread.remove(0).log;
+            snapshot.chunks(log, ask.since().at(log), (last, chunk) -> take(log, last, chunk));
         }
         return isTooLate
                 ? LogCalls.Entries.TOO_LATE
                 : new LogCalls.Entries(found, isCut ? reached : snapshot.vector(), isCut, false);
+    }
+
+    /** The oldest first, as a later log's milestones count only once the earlier ones are read. A wrong clock only makes them count later. */
+    private void findUnread() {
+        for (long log : snapshot.heldLogs()) {
+            if (ask.since().at(log) < snapshot.vector().at(log)) {
+                snapshot.chunks(
+                        log, ask.since().at(log), (last, chunk) -> !unread.add(new Unread(log, chunk.micros())));
+            }
+        }
+        unread.sort(Comparator.comparingLong(Unread::micros));
+    }
+
+    /** Whoever has read all that the replica had logged by then may adopt its vector, as at the end of the logs. */
+    private boolean isReached(LogVector milestone) {
+        return unread.stream().allMatch(it -> ask.since().at(it.log) >= milestone.at(it.log));
     }
 
     private boolean isWanted(ShardRecord shard) {
@@ -47,6 +67,7 @@ final class EntryReader {
             isCut = true;
             return false;
         }
+        reached = reached.raise(chunk.milestone().filter(this::isReached).orElse(LogVector.EMPTY));
         room -= Commit.weight(chunk);
         boolean isNews = isWanted(snapshot.shard(chunk.shard())) && !chunk.isEchoWithin(ask.since());
         List<RowHead> heads = isNews ? chunk.beyond(ask.since().at(log), last) : List.of();

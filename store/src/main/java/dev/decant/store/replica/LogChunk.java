@@ -15,14 +15,19 @@ import java.util.function.Predicate;
  * @param micros the replica's wall clock at that time
  * @param heads empty if the chunk's one entry is the shard's seal. Seals travel in the log, so whoever covers it has them
  * @param echo present if these entries came from another log after their shard was sealed, so that no row was stored for them
+ * @param milestone now and then, the replica's vector before these entries. It lets a feed with a backlog change replicas
  */
 record LogChunk(
         @Tag(1) Shard shard,
         @Tag(2) Origin origin,
         @Tag(3) long micros,
         @Tag(4) List<RowHead> heads,
-        @Tag(5) Optional<Echo> echo) {
+        @Tag(5) Optional<Echo> echo,
+        @Tag(64) Optional<LogVector> milestone) {
     static final int MOST_ENTRIES = 64;
+
+    /** For each log that a milestone names, so that they add about a hundredth to a log however long vectors grow. */
+    private static final int ENTRIES_BETWEEN_MILESTONES = 32;
 
     /**
      * A feed may read any replica, also one that was away for a whole move. So a sealed shard's entries still go from log to log.
@@ -45,6 +50,18 @@ record LogChunk(
 
     LogChunk(Shard shard, Origin origin, long micros, List<RowHead> heads) {
         this(shard, origin, micros, heads, Optional.empty());
+    }
+
+    private LogChunk(Shard shard, Origin origin, long micros, List<RowHead> heads, Optional<Echo> echo) {
+        this(shard, origin, micros, heads, echo, Optional.empty());
+    }
+
+    /** As a replica with that vector stores it after that position. */
+    LogChunk loggedAfter(long position, LogVector vector) {
+        long stride = (long) ENTRIES_BETWEEN_MILESTONES * Math.max(1, vector.size());
+        return position / stride == (position + size()) / stride
+                ? this
+                : new LogChunk(shard, origin, micros, heads, echo, Optional.of(vector));
     }
 
     static LogChunk echoing(Shard shard, List<RowHead> heads, LogVector of, LogVector lost) {

@@ -58,6 +58,9 @@ final class MissedFills {
     /** What neighbours have been seen to have since this replica came back. */
     private final Map<Shard, ShardRecord> missed = new HashMap<>();
 
+    /** As they were when a neighbour last had the very same fills. */
+    private ShardRecords shared = ShardRecords.NONE;
+
     private int returns;
     private long unsureUntil;
 
@@ -181,6 +184,9 @@ final class MissedFills {
     void heard(Answer<?> neighbour, long digest) {
         ReplicaId id = neighbour.from().id();
         digests.put(id, digest);
+        if (digest == core.state().fills().total()) {
+            shared = core.state().records();
+        }
         if (!isCatchingUp() && differs(id) && watched.add(id)) {
             // Half of the grace passes before the question, since most differences are gone by then.
             Duration half = core.limits().fillGrace().dividedBy(2);
@@ -188,6 +194,15 @@ final class MissedFills {
                             .thenCompose(slept -> differs(id) ? mend(neighbour, half) : Async.done()))
                     .thenRun(() -> watched.remove(id)));
         }
+    }
+
+    /** Whether a neighbour has been seen to have all that fills have brought to the shard here. */
+    boolean isShared(Shard shard) {
+        ShardRecord now = core.state().shard(shard);
+        ShardRecord then = shared.of(shard);
+        return now.state() == ShardState.FILLED
+                && then.state() == ShardState.FILLED
+                && then.lineage().covers(now.lineage());
     }
 
     private boolean differs(ReplicaId id) {
