@@ -28,7 +28,9 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -58,6 +60,31 @@ class ExpiryTest {
         List<String> steps = stepsAfterTheRetentions();
         assertThat(steps).filteredOn("purged"::equals).hasSize(2 * COPIES);
         assertThat(steps.lastIndexOf("expired")).isLessThan(steps.indexOf("purged"));
+    }
+
+    /** Random stalls may reorder the later steps, but not this decision of each site. */
+    @Test
+    void theirRetentionsEndAtOneMomentHoweverCallsStall() {
+        for (int copy = 0; copy < COPIES; copy++) {
+            create();
+            ask(server -> server.tables().delete(TABLE, RETAIN, Optional.empty(), "test"));
+        }
+        pauseMoversForTheRetention();
+        Map<Fact.Elapsed, Long> endedAt = new HashMap<>();
+        world.backend().setFaultRates(SLOW);
+        world.backend()
+                .onWrite(call -> call.facts(Fact.Elapsed.class)
+                        .forEach(it -> endedAt.putIfAbsent(it, world.timeline().now())));
+        List<String> steps = detailsOf(Event.STEP_CONFIRMED);
+
+        world.runFor(Duration.ofMinutes(4));
+
+        assertThat(endedAt).hasSize(2 * COPIES);
+        assertThat(endedAt.entrySet().stream()
+                        .map(it -> it.getKey().site() + it.getValue())
+                        .distinct())
+                .hasSize(2);
+        assertThat(steps).filteredOn("purged"::equals).hasSize(2 * COPIES);
     }
 
     @Test
