@@ -2,12 +2,14 @@ package dev.decant.server;
 
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.access.RateDivision;
 import dev.decant.server.access.ReservationSecrets;
+import dev.decant.server.access.SiteRates;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
 import dev.decant.server.api.BatchRoutes;
@@ -52,13 +54,12 @@ final class ApiServer implements ProcessRole {
         components.store().quorums().runsOn(components.config().advertisedHost());
         this.role = new ServerRole(components.ports(), components.settings(), components.store(), aside("patcher"));
         Ports ports = components.ports();
-        RateDivision rates = new RateDivision(ports.loop(), ports.metadata());
-        this.shares = new TokenShares(ports.loop(), new TopRoutes(role.usage()));
-        this.settlingRates = new PeriodicTask(
-                ports,
-                () -> RateDivision.EVERY,
-                () -> shares.settleRates(
-                        demands -> rates.exchange(components.settings().name(), demands)));
+        SiteRates rates = new RateDivision(ports.loop(), ports.metadata())
+                .at(
+                        components.settings().name(),
+                        new ServerRegistry(ports, components.settings().limits()));
+        this.shares = new TokenShares(ports.loop(), new TopRoutes(role.usage()), rates);
+        this.settlingRates = new PeriodicTask(ports, () -> RateDivision.EVERY, shares::settleRates);
         Gauge.builder("decant.cached.tables", role::cachedTables)
                 .description("Tables whose view this server holds")
                 .register(components.meters());

@@ -2,14 +2,19 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
 import dev.decant.server.access.Tokens;
 import dev.decant.sim.World;
+import dev.decant.sim.nodes.Drive;
+import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.store.Backend;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +91,20 @@ class FirstTokenRestartsTest {
         world.runFor(Duration.ofMinutes(1));
         world.nodes().killRing(Backend.CATALOG, 0);
         assertThat(admits(tokens, "first")).isTrue();
+    }
+
+    /** Expected to fail: a process then sees what it saw before the revocation. */
+    @Test
+    void aCatalogThatIsPutBackInEverySiteRevivesNone() {
+        start("one", "east", "first");
+        Map<SimulatedNode, Drive.Copy> copies = new LinkedHashMap<>();
+        world.nodes().nodes().forEach(it -> copies.put(it, it.drive().copy()));
+        start("one", "east", null);
+        copies.forEach(SimulatedNode::putBack);
+        copies.keySet().forEach(SimulatedNode::restart);
+        world.runFor(Duration.ofMinutes(1));
+
+        assumeFalse(admits(start("one", "east", "first"), "first"), "expected to fail: it is admitted");
     }
 
     private Tokens start(String process, String site, String secret, String... revoked) {

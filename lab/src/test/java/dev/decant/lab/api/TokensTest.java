@@ -190,6 +190,21 @@ class TokensTest {
         assumeTrue(cut.await(sites.get(1).check(old.secret())).isEmpty(), "expected to fail: it admits the token");
     }
 
+    /** Expected to fail: to end one of them would fail its client's requests at a healing. */
+    @Test
+    void ofTwoTokensThatGotOneNameInACutOnlyOneStays() {
+        World cut = World.small(1, List.of("a", "b"));
+        List<Tokens> sites = inEachSite(cut);
+        cut.backend().cutOff(1, true, true);
+        sites.forEach(it -> cut.await(it.issue(request("same", Optional.empty()), ALICE)));
+        cut.backend().heal();
+        cut.runFor(Duration.ofMinutes(1));
+
+        List<Token> all = cut.await(sites.get(0).list());
+        assertThat(all).hasSize(2);
+        assumeTrue(all.stream().anyMatch(Token::revoked), "expected to fail: both work");
+    }
+
     private static List<Tokens> inEachSite(World world) {
         return world.sites().stream()
                 .map(site -> world.ports(world.boot("in-" + site, site), (event, subject, detail) -> {}))

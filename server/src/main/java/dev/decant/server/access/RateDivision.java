@@ -1,5 +1,6 @@
 package dev.decant.server.access;
 
+import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -10,15 +11,18 @@ import dev.decant.server.json.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Divides each token's rate among the servers of one site. Servers write what their tokens ask for, a mover works out the
- * most that any one server may give each, and the servers read that. Until they have, each allows the whole rate, so a
- * site without a mover refuses too little and never too much.
+ * most that any one server may give each, and the servers read that. That takes seconds. Meanwhile, and without a mover,
+ * each has an even part, and those on which that runs out claim the rate and split it.
  */
 public record RateDivision(ProtocolLoop loop, MetadataStore metadata) {
     public static final Duration EVERY = Duration.ofSeconds(2);
@@ -27,6 +31,8 @@ public record RateDivision(ProtocolLoop loop, MetadataStore metadata) {
             MetadataPartition.ofSite("token-demands").keptFor(Duration.ofSeconds(10));
     private static final MetadataPartition CAPS =
             MetadataPartition.ofSite("token-caps").keptFor(Duration.ofSeconds(10));
+    private static final MetadataPartition CLAIMS =
+            MetadataPartition.ofSite("token-claims").keptFor(Duration.ofSeconds(5));
     private static final int PAGE_LINES = 64;
 
     /** @param perSecond what one server would have served, at most the rate */
@@ -36,8 +42,48 @@ public record RateDivision(ProtocolLoop loop, MetadataStore metadata) {
 
     record Caps(Map<String, Double> byToken) {}
 
-    /** For a server. It gives the cap of each token that has one. */
-    public CompletableFuture<Map<String, Double>> exchange(String server, Map<String, Demand> demands) {
+    /** As one server takes part in it. */
+    public SiteRates at(String server, ServerRegistry registry) {
+        return new SiteRates() {
+            @Override
+            public CompletableFuture<Integer> servers() {
+                return registry.read()
+                        .thenApply(runs -> (int)
+                                Stream.concat(Stream.of(server), runs.stream().map(ServerRegistry.Server::name))
+                                        .distinct()
+                                        .count());
+            }
+
+            @Override
+            public CompletableFuture<Integer> claim(String actor) {
+                return RateDivision.this.claim(server, actor);
+            }
+
+            @Override
+            public CompletableFuture<Map<String, Double>> exchange(Map<String, Demand> demands) {
+                return RateDivision.this.exchange(server, demands);
+            }
+        };
+    }
+
+    /** It writes and then reads, so of two that claim at once at least one counts the other. */
+    private CompletableFuture<Integer> claim(String server, String actor) {
+        String prefix = actor + "/";
+        Set<String> claims = new HashSet<>(List.of(prefix + server));
+        return write(CLAIMS, prefix + server, new byte[1])
+                .thenCompose(written -> MetadataReads.walk(
+                        (from, limit) -> metadata.read(CLAIMS, from, limit), prefix, PAGE_LINES, page -> {
+                            List<String> own = page.stream()
+                                    .map(MetadataRow::key)
+                                    .filter(key -> key.startsWith(prefix))
+                                    .toList();
+                            claims.addAll(own);
+                            return CompletableFuture.completedFuture(own.size() == page.size());
+                        }))
+                .thenApply(read -> claims.size());
+    }
+
+    private CompletableFuture<Map<String, Double>> exchange(String server, Map<String, Demand> demands) {
         return write(DEMANDS, server, encodeDemands(new Demands(demands)))
                 .thenCompose(written -> metadata.read(CAPS, "", 1))
                 .thenApply(lines -> lines.stream()

@@ -257,6 +257,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Cal
         }
     }
 
+    /** See {@link RequestAdmission.Share#tokensPartOf}. It is 0 unless its request has waited for its client since then. */
+    long stalledPartOf(ResourceBudget room, long nanos) {
+        return exchange != null && exchange.hasWaitedForClientSince(nanos)
+                ? exchange.share().tokensPartOf(room)
+                : 0;
+    }
+
     boolean isInHandshake() {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         return tls != null && !tls.handshakeFuture().isDone();

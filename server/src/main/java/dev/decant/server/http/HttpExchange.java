@@ -113,8 +113,12 @@ final class HttpExchange {
             table = listener.authorizer().authorize(grant, this);
             route.requireRoomFor(length, target);
             Route.Lane lane = route.laneOf(target);
-            use = listener.shares().admit(grant, lane);
-            return share.enter(grant, lane, length)
+            return listener.shares()
+                    .enter(grant, lane)
+                    .thenCompose(admitted -> {
+                        use = admitted;
+                        return share.enter(found.orElseThrow(), lane, length);
+                    })
                     .thenRun(() -> body = length == 0 ? NO_BODY : new byte[(int) length]);
         });
     }

@@ -88,7 +88,7 @@ public final class HttpListener {
         this.routes = routes;
         this.authorizer = authorizer;
         this.traffic = traffic;
-        this.capacity = new RequestAdmission(loop, heapBytes);
+        this.capacity = new RequestAdmission(loop, heapBytes, this::makeRoomIn);
         this.heapBytes = heapBytes;
         this.run = HexFormat.of().toHexDigits(loop.random().nextLong(), 10) + "-";
         traffic.watchConnections(connections);
@@ -159,6 +159,15 @@ public final class HttpListener {
                 .filter(connection -> !connection.isStranger() && connection.isExpendable(since))
                 .min(Comparator.comparingLong(ClientConnection::idleSince))
                 .ifPresent(ClientConnection::evict);
+    }
+
+    /** Of the requests that have long waited for their clients, one of the token that holds most gives way. */
+    private void makeRoomIn(ResourceBudget room) {
+        long since = now() - PATIENCE_WHEN_FULL.toNanos();
+        connections.stream()
+                .filter(it -> it.stalledPartOf(room, since) > 0)
+                .max(Comparator.comparingLong(it -> it.stalledPartOf(room, since)))
+                .ifPresent(it -> it.closeIfStalledSince(since));
     }
 
     /** Clients have taken some of the strangers' share. Each answer then says that its connection closes, which is safe. */

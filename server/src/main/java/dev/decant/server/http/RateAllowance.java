@@ -5,21 +5,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one token may still spend on this server. A request is let in while anything is left, and its whole cost is taken
- * once that is known, so a large one leaves a debt. A second's rate can be saved up.
+ * once that is known, so a large one leaves a debt. A second of its part can be saved up.
  */
 final class RateAllowance {
+    /** A mover's cap may know nothing of a claim for so many exchanges. */
+    private static final int EXCHANGES_OF_A_CLAIM = 3;
+
+    /** Or a few calls that meet by chance on one of many servers would each cost a claim. */
+    private static final int LEAST_SAVED = 4;
+
     private final int rate;
+    private double cap;
     private double perSecond;
     private double balance;
     private long paidAt;
     private long countedSince;
     private long spent;
     private boolean hasRefused;
+    private int exchangesSinceClaim = EXCHANGES_OF_A_CLAIM;
 
-    RateAllowance(int rate, long now) {
+    RateAllowance(int rate, int servers, long now) {
         this.rate = rate;
-        this.perSecond = rate;
-        this.balance = rate;
+        this.cap = rate;
+        this.perSecond = (double) rate / servers;
+        this.balance = mostSaved();
         this.paidAt = now;
         this.countedSince = now;
     }
@@ -48,14 +57,57 @@ final class RateAllowance {
         return new RateDivision.Demand(rate, asked);
     }
 
-    /** @param cap this server's part of the rate, or null for all of it */
-    void capAt(@Nullable Double cap, long now) {
+    /** Whether it has run out while its site may have more for it. That is so once between two exchanges. */
+    boolean beginClaim(long now) {
         payUpTo(now);
-        perSecond = cap == null ? rate : cap;
+        boolean begins = balance < 1 && perSecond < cap && exchangesSinceClaim > 0;
+        exchangesSinceClaim = begins ? 0 : exchangesSinceClaim;
+        return begins;
+    }
+
+    boolean isHalfSpent(long now) {
+        payUpTo(now);
+        return balance < mostSaved() / 2;
+    }
+
+    /** Whether something would be left if a claim brought all that it can. */
+    boolean couldHaveMore() {
+        return balance + cap - mostSaved() >= 1;
+    }
+
+    /** @param claims on how many servers the token has run out */
+    void shareWith(int claims, long now) {
+        double before = mostSaved();
+        setPart((double) rate / claims, now);
+        balance += Math.max(0, mostSaved() - before);
+    }
+
+    /**
+     * Ends an exchange. It keeps little more than it uses, as the cap of a quiet token is nearly the whole rate on every server.
+     *
+     * @param newCap the mover's, or null if that has none
+     * @return whether it still goes by claims, and has to renew its own
+     */
+    boolean settle(@Nullable Double newCap, double asked, int servers, long now) {
+        cap = newCap == null || asked == 0 ? rate : newCap;
+        double even = (double) rate / servers;
+        boolean goesOn = asked > even && (exchangesSinceClaim < EXCHANGES_OF_A_CLAIM || newCap == null);
+        exchangesSinceClaim = goesOn ? Math.min(EXCHANGES_OF_A_CLAIM, exchangesSinceClaim + 1) : EXCHANGES_OF_A_CLAIM;
+        setPart(goesOn ? perSecond : Math.max(even, 2 * asked), now);
+        return goesOn;
+    }
+
+    private void setPart(double wanted, long now) {
+        payUpTo(now);
+        perSecond = Math.min(cap, wanted);
+    }
+
+    private double mostSaved() {
+        return Math.max(perSecond, Math.min(LEAST_SAVED, Math.ceil(rate / 2.0)));
     }
 
     private void payUpTo(long now) {
-        balance = Math.min(rate, balance + perSecond * (now - paidAt) / 1e9);
+        balance = Math.min(mostSaved(), balance + perSecond * (now - paidAt) / 1e9);
         paidAt = now;
     }
 }

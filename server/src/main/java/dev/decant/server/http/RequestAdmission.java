@@ -4,6 +4,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.Grant;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds all that requests in flight hold, so that an overload is answered with 429s and not with a dead server. */
@@ -41,16 +42,17 @@ final class RequestAdmission {
     private int judged;
     private int slow;
 
-    RequestAdmission(ProtocolLoop loop, long heapBytes) {
+    RequestAdmission(ProtocolLoop loop, long heapBytes, Consumer<ResourceBudget> makeRoom) {
         long bytes = Math.min(heapBytes / 8, 256 << 20);
-        control = new ResourceBudget(loop, "calls on tables and moves", CONTROL_CALLS, LONG_WAIT);
-        listings = new ResourceBudget(loop, "listings", LISTINGS, LONG_WAIT);
-        documents = new ResourceBudget(loop, "calls on documents", MOST_DOCUMENT_CALLS, SHORT_WAIT);
-        scansAndBatches = new ResourceBudget(loop, "scans and batches", scansAndBatches(heapBytes), LONG_WAIT);
-        waiting = new ResourceBudget(loop, "calls that wait for a write", WAITING_CALLS, SHORT_WAIT);
-        bodies = new ResourceBudget(loop, "large requests", bytes, LONG_WAIT);
-        answers = new ResourceBudget(loop, ANSWERS, 2 * bytes, Duration.ZERO);
-        pages = new ResourceBudget(loop, ANSWERS, bytes / 8, Duration.ZERO);
+        control = new ResourceBudget(loop, "calls on tables and moves", CONTROL_CALLS, LONG_WAIT, makeRoom);
+        listings = new ResourceBudget(loop, "listings", LISTINGS, LONG_WAIT, makeRoom);
+        documents = new ResourceBudget(loop, "calls on documents", MOST_DOCUMENT_CALLS, SHORT_WAIT, makeRoom);
+        scansAndBatches =
+                new ResourceBudget(loop, "scans and batches", scansAndBatches(heapBytes), LONG_WAIT, makeRoom);
+        waiting = new ResourceBudget(loop, "calls that wait for a write", WAITING_CALLS, SHORT_WAIT, makeRoom);
+        bodies = new ResourceBudget(loop, "large requests", bytes, LONG_WAIT, makeRoom);
+        answers = new ResourceBudget(loop, ANSWERS, 2 * bytes, Duration.ZERO, makeRoom);
+        pages = new ResourceBudget(loop, ANSWERS, bytes / 8, Duration.ZERO, full -> {});
     }
 
     static long scansAndBatches(long heapBytes) {
@@ -130,6 +132,13 @@ final class RequestAdmission {
             if (lane == documents) {
                 judge(nanos);
             }
+        }
+
+        /** All that its token holds of that room, or 0 if this request holds none. */
+        long tokensPartOf(ResourceBudget room) {
+            boolean holds =
+                    room == lane || (room == bodies && bodyBytes > 0) || (room == answerRoom && answerBytes > 0);
+            return holds ? room.heldBy(token) : 0;
         }
 
         boolean mayHaveWaited() {

@@ -8,13 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A bounded amount of something, with a short line in front: a burst waits, and an overload is refused.
  *
  * <p>No token can shut out another, however slowly it sends or reads. Each has a line of its own, and may hold only twice
  * what it leaves free. So one token alone gets {@code size}, a second a third of that, and all together half as much
- * again as one.
+ * again as one. Nor can many together: their lines take turns, and a token that holds nothing has room made for it.
  */
 final class ResourceBudget {
     static final CompletableFuture<Void> GRANTED = CompletableFuture.completedFuture(null);
@@ -26,11 +27,15 @@ final class ResourceBudget {
     private static final Duration OVERLOAD_PATIENCE = Duration.ofSeconds(1);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
+    /** Each looks through all connections. */
+    private static final Duration BETWEEN_EVICTIONS = Duration.ofMillis(20);
+
     private record Waiter(long amount, long since, CompletableFuture<Void> turn) {}
 
     private final ProtocolLoop loop;
     private final String what;
     private final Duration patience;
+    private final Consumer<ResourceBudget> makeRoom;
     private final Map<String, Long> held = new HashMap<>();
 
     /** None is empty. */
@@ -38,9 +43,13 @@ final class ResourceBudget {
 
     private long size;
     private long taken;
+    private long roomMadeAt;
     private boolean watching;
 
-    ResourceBudget(ProtocolLoop loop, String what, long size, Duration patience) {
+    /** @param makeRoom ends one request that holds some of this and only waits for its client, if there is one */
+    ResourceBudget(ProtocolLoop loop, String what, long size, Duration patience, Consumer<ResourceBudget> makeRoom) {
+        this.makeRoom = makeRoom;
+        this.roomMadeAt = loop.nanos() - BETWEEN_EVICTIONS.toNanos();
         this.loop = loop;
         this.what = what;
         this.size = size;
@@ -64,13 +73,20 @@ final class ResourceBudget {
 
     /** One taker alone always fits, however large. A token's first take needs only to fit. */
     boolean tryTake(String token, long amount) {
-        long has = held.getOrDefault(token, 0L);
+        long has = heldBy(token);
         long freeTwice = 3 * size - 2 * (taken + amount);
         boolean fits = taken == 0 || freeTwice >= (has == 0 ? 0 : has + amount);
         if (fits) {
             add(token, amount);
+        } else if (has == 0 && loop.nanos() - roomMadeAt >= BETWEEN_EVICTIONS.toNanos()) {
+            roomMadeAt = loop.nanos();
+            loop.execute(() -> makeRoom.accept(this));
         }
         return fits;
+    }
+
+    long heldBy(String token) {
+        return held.getOrDefault(token, 0L);
     }
 
     void giveBack(String token, long amount) {
@@ -100,15 +116,23 @@ final class ResourceBudget {
         return Problem.overloaded(what);
     }
 
+    /** A line that has been served goes to the back. */
     private void serveLines() {
+        if (lines.isEmpty()) {
+            return;
+        }
+        Map<String, Queue<Waiter>> served = new LinkedHashMap<>();
         lines.forEach((token, line) -> {
             while (!line.isEmpty() && tryTake(token, line.element().amount())) {
                 CompletableFuture<Void> turn = line.remove().turn();
+                served.put(token, line);
                 // Not on this stack: a waiter that fails at once gives back, and so would nest one call for each
                 // waiter.
                 loop.execute(() -> turn.complete(null));
             }
         });
+        lines.keySet().removeAll(served.keySet());
+        lines.putAll(served);
         lines.values().removeIf(Queue::isEmpty);
     }
 

@@ -6,14 +6,15 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.RateDivision;
+import dev.decant.server.access.SiteRates;
 import dev.decant.server.access.Tokens;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenShares {
     private static final int BYTES_A_UNIT = 4 << 10;
+    private static final int CLAIMS_AT_ONCE = 16;
 
     /** A token shares the server for so long after another's call on documents. */
     private static final Duration SHARED_FOR = Duration.ofSeconds(2);
+
+    private static final Duration SERVERS_COUNTED_FOR = Duration.ofMinutes(1);
+    private static final Duration SECOND_COUNT_AFTER = Duration.ofMillis(250);
+
+    /** A call waits so long for the catalog, and then goes by the part that this server has. */
+    private static final Duration PATIENCE = Duration.ofMillis(500);
 
     /** Hears of each call on documents once it is answered, and of each refusal. */
     public interface Ledger {
@@ -43,14 +51,18 @@ public final class TokenShares {
 
         boolean wasAsking;
 
-        Account(ProtocolLoop loop, @Nullable Integer rate) {
+        /** Its calls wait for this. */
+        CompletableFuture<Void> claim = ResourceBudget.GRANTED;
+
+        Account(ProtocolLoop loop, @Nullable Integer rate, int servers) {
             window = new WorkWindow(loop);
-            allowance = rate == null ? null : new RateAllowance(rate, loop.nanos());
+            allowance = rate == null ? null : new RateAllowance(rate, servers, loop.nanos());
         }
     }
 
     private final ProtocolLoop loop;
     private final Ledger ledger;
+    private final SiteRates site;
 
     /** By actor, the least recently used first. */
     private final Map<String, Account> accounts = new LinkedHashMap<>(16, 0.75f, true);
@@ -58,11 +70,59 @@ public final class TokenShares {
     private @Nullable Account lastCaller;
     private long lastCallAt;
     private long sharedUntil;
+    private int servers = 1;
+    private long countedAt;
+    private @Nullable CompletableFuture<Void> firstCount;
 
     public TokenShares(ProtocolLoop loop, Ledger ledger) {
+        this(loop, ledger, SiteRates.ALONE);
+    }
+
+    public TokenShares(ProtocolLoop loop, Ledger ledger, SiteRates site) {
         this.loop = loop;
         this.ledger = ledger;
+        this.site = site;
         this.sharedUntil = loop.nanos();
+    }
+
+    /** Like {@link #admit}, but a token that has run out of this server's part is not refused before its site has been asked for more. */
+    CompletableFuture<Use> enter(Grant grant, Route.Lane lane) {
+        return (grant.rate() == null ? ResourceBudget.GRANTED : countServers()).thenCompose(counted -> {
+            Account account = accountOf(grant);
+            claimIfShort(grant.actor(), account);
+            return account.claim.thenApply(claimed -> admit(grant, lane));
+        });
+    }
+
+    private void claimIfShort(String actor, Account account) {
+        RateAllowance allowance = account.allowance;
+        if (allowance != null && allowance.beginClaim(loop.nanos())) {
+            account.claim = patiently(claim(actor, allowance));
+            // The first servers that a flood reaches find no other claim.
+            loop.after(SECOND_COUNT_AFTER, () -> {
+                if (allowance.isHalfSpent(loop.nanos())) {
+                    Async.detach(claim(actor, allowance));
+                }
+            });
+        }
+    }
+
+    private CompletableFuture<Void> claim(String actor, RateAllowance allowance) {
+        return site.claim(actor).thenAccept(claims -> allowance.shareWith(claims, loop.nanos()));
+    }
+
+    /** Only the first count is waited for. */
+    private CompletableFuture<Void> countServers() {
+        if (firstCount == null || loop.nanos() - countedAt > SERVERS_COUNTED_FOR.toNanos()) {
+            countedAt = loop.nanos();
+            CompletableFuture<Void> count = patiently(site.servers().thenAccept(all -> servers = all));
+            firstCount = firstCount == null ? count : firstCount;
+        }
+        return firstCount;
+    }
+
+    private CompletableFuture<Void> patiently(CompletableFuture<Void> call) {
+        return Async.bestEffort(call).applyToEither(Async.sleep(loop, PATIENCE), ended -> ended);
     }
 
     /** Refuses a token that is over its rate. */
@@ -104,15 +164,14 @@ public final class TokenShares {
             if (accounts.size() > Tokens.MOST) {
                 accounts.remove(accounts.keySet().iterator().next());
             }
-            account = new Account(loop, grant.rate());
+            account = new Account(loop, grant.rate(), servers);
             accounts.put(grant.actor(), account);
         }
         return account;
     }
 
     /** Tells what the tokens with a rate have asked of this server, if any has, and takes its part of each rate. */
-    public CompletableFuture<Void> settleRates(
-            Function<Map<String, RateDivision.Demand>, CompletableFuture<Map<String, Double>>> site) {
+    public CompletableFuture<Void> settleRates() {
         Map<String, RateDivision.Demand> demands = new TreeMap<>();
         Map<String, RateAllowance> allowances = new HashMap<>();
         accounts.forEach((actor, account) -> {
@@ -127,10 +186,14 @@ public final class TokenShares {
         });
         return demands.isEmpty()
                 ? Async.done()
-                : site.apply(demands)
-                        .thenAccept(caps -> allowances.forEach((actor, allowance) -> allowance.capAt(
-                                requireNonNull(demands.get(actor)).perSecond() > 0 ? caps.get(actor) : null,
-                                loop.nanos())));
+                : site.exchange(demands)
+                        .thenCompose(caps -> Async.forEach(List.copyOf(demands.entrySet()), CLAIMS_AT_ONCE, it -> {
+                            RateAllowance allowance = requireNonNull(allowances.get(it.getKey()));
+                            return allowance.settle(
+                                            caps.get(it.getKey()), it.getValue().perSecond(), servers, loop.nanos())
+                                    ? claim(it.getKey(), allowance)
+                                    : Async.done();
+                        }));
     }
 
     private boolean sharesServer(Account caller) {
@@ -177,7 +240,11 @@ public final class TokenShares {
             if (lane == Route.Lane.MANY_DOCUMENTS && account.allowance != null) {
                 long cost = Math.max(guess, leastCost);
                 account.allowance.spend(-guess);
-                long wait = charge(account, cost);
+                claimIfShort(grant.actor(), account);
+                // It cannot wait here, so it borrows on the claim.
+                boolean borrows = !account.claim.isDone() && account.allowance.couldHaveMore();
+                account.allowance.spend(borrows ? cost : 0);
+                long wait = borrows ? 0 : charge(account, cost);
                 wasOverRate = wait > 0;
                 guess = wasOverRate ? 0 : cost;
                 if (wasOverRate) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class ResourceBudgetTest {
     private final ManualLoop loop = new ManualLoop();
-    private final ResourceBudget budget = new ResourceBudget(loop, "batches", 1, Duration.ofSeconds(10));
+    private final ResourceBudget budget = new ResourceBudget(loop, "batches", 1, Duration.ofSeconds(10), full -> {});
 
     @Test
     void aBurstWaitsForItsTurn() {
@@ -25,6 +25,18 @@ class ResourceBudgetTest {
         List<CompletableFuture<Void>> calls = take(1000);
         loop.pass(Duration.ofSeconds(2));
         assertThat(calls.stream().filter(call -> !call.isDone())).hasSizeBetween(50, 128);
+    }
+
+    @Test
+    void aTokenWaitsForOneTurnOfEachOther() {
+        take(50);
+        CompletableFuture<Void> newcomer = budget.take("other", 1);
+
+        budget.giveBack("token", 1);
+        budget.giveBack("token", 1);
+        loop.pass(Duration.ZERO);
+
+        assertThat(newcomer).isCompleted();
     }
 
     private List<CompletableFuture<Void>> take(int count) {

@@ -87,6 +87,8 @@ class StrangersAndTokensTest {
         routes.put("/write", Role.WRITER, call -> completedFuture(Reply.json(200, actions.incrementAndGet())));
         routes.post("/act", Role.OPERATOR, call -> completedFuture(Reply.json(200, actions.incrementAndGet())))
                 .withQuery("retain");
+        routes.put("/scarce", Role.WRITER, call -> completedFuture(Reply.json(200, "scarce")))
+                .in(Route.Lane.LISTING);
         routes.get("/count", Role.READER, call -> completedFuture(Reply.json(200, costly.get())));
         routes.get("/later", Role.READER, call -> {
             waiting.release();
@@ -141,6 +143,23 @@ class StrangersAndTokensTest {
             Thread.sleep(5);
         }
         assertThat(actions).hasValue(0);
+    }
+
+    @Test
+    void tokensThatSendNoBodiesCannotKeepAllRoomFromAnother() throws IOException {
+        for (int taken = 0; taken < 12; taken++) {
+            Tokens.Request request = new Tokens.Request("idle-" + taken, Role.WRITER, "", Optional.empty());
+            String secret = onLoop(() -> tokens.issue(request, new Grant("alice", Role.OPERATOR, "")))
+                    .secret();
+            RawClient idle = connect()
+                    .send("PUT /scarce HTTP/1.1\r\nAuthorization: Bearer " + secret
+                            + "\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+            assertThat(idle.receive().status()).isEqualTo(100);
+        }
+
+        RawClient other = connect().send("PUT /scarce HTTP/1.1\r\n" + TOKEN + "Content-Length: 2\r\n\r\n{}");
+
+        assertThat(other.receive().status()).isEqualTo(200);
     }
 
     @Test
@@ -341,7 +360,7 @@ class StrangersAndTokensTest {
 
     @Test
     void pagesThatStrangersDoNotReadTakeLittleRoomAndNoneOfTheClients() {
-        RequestAdmission admission = new RequestAdmission(loop, HEAP_BYTES);
+        RequestAdmission admission = new RequestAdmission(loop, HEAP_BYTES, full -> {});
         int page = 16 << 10;
         int unread = 0;
         while (admission.new Share().holdAnswer(page)) {

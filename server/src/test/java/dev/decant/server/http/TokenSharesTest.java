@@ -7,11 +7,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.decant.server.access.Grant;
 import dev.decant.server.access.RateDivision;
 import dev.decant.server.access.Role;
+import dev.decant.server.access.SiteRates;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,34 +70,104 @@ class TokenSharesTest {
         assertThat(served(LIMITED, 1000)).isEqualTo(50);
     }
 
-    /** Expected to fail: a server knows nothing of the others' calls until a mover has divided the rate. */
+    /** Expected to fail: the first has claimed a whole second's worth before the second hears of the token. */
     @Test
     void twoServersTogetherKeepToARateFromTheStart() {
-        TokenShares other = new TokenShares(loop, new TokenShares.Ledger() {});
+        int served = new Site(2)
+                .all.stream().mapToInt(it -> served(it, LIMITED, 1000)).sum();
 
-        int served = served(shares, LIMITED, 1000) + served(other, LIMITED, 1000);
+        assertThat(served).isBetween(100, 150);
+        assumeTrue(served == 100, "expected to fail: the first burst is larger");
+    }
 
-        assertThat(served).isBetween(100, 200);
-        assumeTrue(served == 100, "expected to fail: each allows the whole rate");
+    @Test
+    void aFloodOnManyServersGetsAboutTheRateWithoutAMover() {
+        Site site = new Site(20);
+
+        assertThat(site.flood(8)).isBetween(800, 1599);
+        assertThat(site.flood(8)).isBetween(780, 820);
+    }
+
+    @Test
+    void soDoesOneThatFindsTheCapOfAQuietToken() {
+        Site site = new Site(20);
+        site.caps = Map.of("limited", 90.0);
+        site.all.forEach(it -> served(it, LIMITED, 1));
+        loop.pass(Duration.ofSeconds(2));
+        site.settle();
+
+        assertThat(site.flood(6)).isBetween(600, 1300);
+    }
+
+    @Test
+    void aClientOfOneServerAmongManyGetsItsWholeRateAtOnce() {
+        TokenShares one = new Site(20).all.get(0);
+
+        assertThat(served(one, LIMITED, 1000)).isEqualTo(100);
+        loop.pass(Duration.ofMillis(500));
+        assertThat(served(one, LIMITED, 1000)).isEqualTo(50);
     }
 
     @Test
     void aServerKeepsToItsPartOfTheRateUntilTheTokenRests() {
-        served(LIMITED, 1000);
-        List<RateDivision.Demand> asked = new ArrayList<>();
-        Runnable settle = () -> shares.settleRates(demands -> {
-                    asked.addAll(demands.values());
-                    return CompletableFuture.completedFuture(Map.of("limited", 25.0));
-                })
-                .join();
-        settle.run();
-        loop.pass(Duration.ofSeconds(2));
-        assertThat(served(LIMITED, 1000)).isEqualTo(50);
-
-        IntStream.range(0, 5).forEach(round -> settle.run());
+        Site site = new Site(1);
+        site.caps = Map.of("limited", 25.0);
+        TokenShares one = site.all.get(0);
+        served(one, LIMITED, 1000);
+        site.settle();
         loop.pass(Duration.ofSeconds(1));
-        assertThat(served(LIMITED, 1000)).isEqualTo(100);
-        assertThat(asked).extracting(RateDivision.Demand::perSecond).containsExactly(100.0, 100.0, 0.0);
+        assertThat(served(one, LIMITED, 1000)).isEqualTo(25);
+
+        IntStream.range(0, 5).forEach(round -> site.settle());
+        loop.pass(Duration.ofSeconds(1));
+        assertThat(served(one, LIMITED, 1000)).isEqualTo(100);
+        assertThat(site.asked).extracting(RateDivision.Demand::perSecond).containsExactly(100.0, 100.0, 0.0);
+    }
+
+    private final class Site {
+        final List<TokenShares> all = new ArrayList<>();
+        final List<RateDivision.Demand> asked = new ArrayList<>();
+        final Set<SiteRates> claimants = new HashSet<>();
+        Map<String, Double> caps = Map.of();
+
+        Site(int servers) {
+            while (all.size() < servers) {
+                all.add(new TokenShares(loop, new TokenShares.Ledger() {}, new SiteRates() {
+                    @Override
+                    public CompletableFuture<Integer> servers() {
+                        return CompletableFuture.completedFuture(servers);
+                    }
+
+                    @Override
+                    public CompletableFuture<Integer> claim(String actor) {
+                        claimants.add(this);
+                        return CompletableFuture.completedFuture(claimants.size());
+                    }
+
+                    @Override
+                    public CompletableFuture<Map<String, Double>> exchange(Map<String, RateDivision.Demand> demands) {
+                        asked.addAll(demands.values());
+                        return CompletableFuture.completedFuture(caps);
+                    }
+                }));
+            }
+        }
+
+        void settle() {
+            all.forEach(it -> it.settleRates().join());
+        }
+
+        int flood(int seconds) {
+            int served = 0;
+            for (int tenth = 1; tenth <= 10 * seconds; tenth++) {
+                served += all.stream().mapToInt(it -> served(it, LIMITED, 12)).sum();
+                loop.pass(Duration.ofMillis(100));
+                if (tenth % 20 == 0) {
+                    settle();
+                }
+            }
+            return served;
+        }
     }
 
     @Test
@@ -134,11 +208,11 @@ class TokenSharesTest {
         int served = 0;
         for (int i = 0; i < requests; i++) {
             try {
-                TokenShares.Use use = shares.admit(grant, Route.Lane.DOCUMENT);
+                TokenShares.Use use = shares.enter(grant, Route.Lane.DOCUMENT).join();
                 served += use.awaitTurn().isDone() ? 1 : 0;
                 use.end(200, "t", 1000);
-            } catch (Problem refusal) {
-                assertThat(refusal.code()).isEqualTo("rate-limited");
+            } catch (CompletionException refusal) {
+                assertThat(Problem.of(refusal).code()).isEqualTo("rate-limited");
             }
         }
         return served;
