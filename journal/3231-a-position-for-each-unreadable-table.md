@@ -13,3 +13,5 @@ The API's "256 tables" was untrue, as the code counted copies, and mended ones t
 **Cost.** A position has new fields, which earlier releases skip. A server that has not met a failing table yet spends one timeout on it.
 
 **Tests.** `FeedsTest.aMendedTableDoesNotWaitForAnotherOfItsGroup`, and `FeedsAndReplicasTest.aWriteThatAFullPrimaryRefusedHoldsUpNoEarlierChange`. Both failed before. No test reaches the 1,024.
+
+**The case was wrong too.** `a-mended-table-waits-in-a-feed` wrote its keys during the moves, so one came again from the mirror's log, as the API allows. It now writes them before. With its checks unchanged, it fails on the old code in both ways, and passes on the new.

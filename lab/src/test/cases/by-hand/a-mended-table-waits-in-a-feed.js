@@ -26,11 +26,13 @@ const put = (path, key) => until(60, 'no put', async () => (await call(east, 'PU
 
 probe('a-mended-table-waits-in-a-feed', async () => {
   const a = await create('a'), b = await create('b'), [cold] = of('storage', east.site, 'cold');
-  await hold(a);
-  if (!process.env.CONTROL) await hold(b);
   must((await call(east, 'PUT', '/v1/feeds/f', {tablePrefix: ''})).status === 200, 'no feed');
   await put(a, 'first');
   await put(b, 'second');
+  // A key that is written during a move, or just before it, is in the mirror's log too, and rightly comes again from there.
+  await sleep(30);
+  await hold(a);
+  if (!process.env.CONTROL) await hold(b);
   await kill(cold);
   const given = await drain(20);
   if (!process.env.CONTROL) say((await command(['move', 'cancel', 'b', '--yes'], {timeout: 20e3})).said);

@@ -122,7 +122,7 @@ public final class TokenShares {
     }
 
     private CompletableFuture<Void> patiently(CompletableFuture<Void> call) {
-        return Async.bestEffort(call).applyToEither(Async.sleep(loop, PATIENCE), ended -> ended);
+        return Async.bestEffort(call).applyToEither(Async.sleep(loop, PATIENCE), ended -> null);
     }
 
     /** Refuses a token that is over its rate. */
