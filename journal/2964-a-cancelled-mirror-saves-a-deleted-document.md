@@ -1,6 +1,6 @@
 # A cancelled mirror saves a deleted document
 
-**Open,** and found by the simulator's new check of `doubted/`, in one run. No disk was lost.
+**Fixed in [3204](3204-erased-documents-that-were-doubted.md),** and found by the simulator's new check of `doubted/`, in one run. No disk was lost.
 
 **How it showed.** A fill went on after its move's cancel, and gave the mirror a logged row, but never ended. The document was deleted and collected. At the mirror's purge, a node that had just rebooted saved it in `doubted/`.
 

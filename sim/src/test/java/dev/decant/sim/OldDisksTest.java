@@ -10,23 +10,27 @@ import org.junit.jupiter.api.Test;
 /** Where nothing in reach can tell what a disk has had. Each is expected to fail. */
 class OldDisksTest {
     @Test
-    void oneThatHearsNoVoucherSavesNoErasedDocument() {
+    void oneWhoseVouchersAreAllLostSavesNoErasedDocument() {
         String told = tell("""
                 deploy east,west
                 create hot/1
                 await table
-                move cold/1 as first retain 1h
-                await first promoted
+                move cold/1 as first held retain 1h
+                await first consistent
                 put k 1
                 wait 1s
                 node east-hot3 copy
+                promote first
+                await first promoted
                 delete k
                 expire first
                 await first purged
                 wait 10s
                 move cold/2 as collection collect 5s
                 await collection erased
-                wire east-hot3 *-hot* records refused
+                node *-hot* empty
+                node *-hot* recover
+                await nodes
                 node east-hot3 put-back,recover
                 await event stragglers-purged
                 get k

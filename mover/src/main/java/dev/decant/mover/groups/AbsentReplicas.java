@@ -1,4 +1,6 @@
 package dev.decant.mover.groups;
+import dev.decant.store.transfer.MarkReader;
+import dev.decant.store.transfer.HeardCopies;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableIncarnation;
@@ -95,7 +97,15 @@ final class AbsentReplicas {
                                                 shard,
                                                 task.table(),
                                                 source,
-                                                Copies.sieveOf(task.table(), incarnation)))));
+                                                Copies.sieveOf(task.table(), incarnation)).thenCompose(heard -> requireVoucher(mark.body()))))); }
+
+    /** Without that or a list, its purge would take the deleted documents for last copies. */
+    private CompletableFuture<Void> requireVoucher(MarkReader.Mark heard) {
+        return new HeardCopies(store.metadata()).vouchFor(heard).thenAccept(isVouched -> {
+            if (!isVouched) {
+                throw new Unavailable("it has yet to purge storage " + heard.shard().shard().storage());
+            }
+        });
     }
 
     private CompletableFuture<CollectionNotes.Note> listOnce(

@@ -1,4 +1,5 @@
 package dev.decant.mover.groups;
+import dev.decant.store.transfer.ReopenedTables;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.catalog.TableIncarnation;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record AcceptedLosses(Replicas replicas, Settings settings) {
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("accepted-losses");
-    private static final MetadataPartition TABLES = MetadataPartition.everywhere("reopened-tables");
+    private static final MetadataPartition TABLES = ReopenedTables.PARTITION;
 
     /** Whether a fill from that copy could take back a write that some site has acknowledged. */
     boolean isNeededFor(TableIncarnation incarnation, Storage copy) {

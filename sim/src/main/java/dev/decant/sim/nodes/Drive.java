@@ -273,7 +273,12 @@ public final class Drive {
                         }
 
                         @Override
-                        public boolean isSpare() {
+                        public boolean mayHideItsEnd() {
+        return found.wreck.mayHideItsEnd();
+    }
+
+    @Override
+    public boolean isSpare() {
                             return found.isSpare;
                         }
 

@@ -62,7 +62,7 @@ public final class Folder {
 
     /** What can be read of it once it has been set aside. */
     Wreck readable() {
-        return isDamaged ? readable : new Wreck(image, false, 0);
+        return isDamaged ? readable : new Wreck(image, false, false, 0);
     }
 
     /** As {@link #damage}, but its files can still be read one by one. */
@@ -83,7 +83,13 @@ public final class Folder {
                 .deleteRange(Disk.Column.ROWS, new byte[0], DiskImage.END)
                 .changes());
         damage(true);
-        readable = new Wreck(left, true, 0);
+        readable = new Wreck(left, true, false, 0);
+    }
+
+    /** As {@link #rot}, where just the files that were written since that image cannot be read. */
+    public void rotSince(DiskImage older) {
+        damage(true);
+        readable = new Wreck(older, true, true, 0);
     }
 
     /** Nothing can be read of it any more. The process may notice at once, or only with its next call. */

@@ -1,4 +1,6 @@
 package dev.decant.sim.nodes;
+import java.util.EnumSet;
+import java.util.Set;
 
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
@@ -9,23 +11,23 @@ import java.util.function.BooleanSupplier;
  *
  * @param readErrors so many scans of its rows fail before the first works
  */
-record Wreck(DiskImage shown, boolean hasHoles, int readErrors) {
-    static final Wreck UNREADABLE = new Wreck(DiskImage.EMPTY, true, 0);
+record Wreck(DiskImage shown, boolean hasHoles, boolean mayHideItsEnd, int readErrors) {
+    static final Wreck UNREADABLE = new Wreck(DiskImage.EMPTY, true, true, 0);
 
     /** A deleted entry shows again, also through a hole in a later one. */
     static Wreck of(DiskImage image, DiskImage deleted, BooleanSupplier isHole, int readErrors) {
         DiskBatch intact = new DiskBatch();
-        boolean[] hasHoles = {false};
+        Set<Disk.Column> withHoles = EnumSet.noneOf(Disk.Column.class);
         for (Disk.Column column : Disk.Column.values()) {
             image.scan(column, new byte[0], DiskImage.END, (key, value) -> {
                 if (isHole.getAsBoolean()) {
-                    hasHoles[0] = true;
+                    withHoles.add(column);
                 } else {
                     intact.put(column, key, value);
                 }
                 return true;
             });
         }
-        return new Wreck(deleted.after(intact.changes()), hasHoles[0], readErrors);
+        return new Wreck(deleted.after(intact.changes()), !withHoles.isEmpty(), withHoles.contains(Disk.Column.LOG) && withHoles.contains(Disk.Column.STATE), readErrors);
     }
 }

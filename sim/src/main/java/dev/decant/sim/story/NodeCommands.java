@@ -1,4 +1,8 @@
 package dev.decant.sim.story;
+import dev.decant.store.format.Voucher;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.transfer.TakenBaseline;
+import dev.decant.store.format.Shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
@@ -54,6 +58,7 @@ final class NodeCommands {
             case "put-back" -> rejoin(List.copyOf(copies.keySet()), this::putBack);
             case "forget-facts" -> loseCatalog(stage.site(words.after("in")));
             case "forget-collections" -> forgetCollections();
+ case "age-hearings" -> stage.world().backend().storages().forEach(it -> Shard.allOf(it).forEach(this::ageHearings));
             case "surface" -> {
                 store.surface(words.word(1));
                 stage.world().runFor(ofMillis(500));
@@ -73,7 +78,8 @@ final class NodeCommands {
                 case "shred" -> node.drive().folders().forEach(it -> it.damage(true));
                 case "rot-with-errors" -> node.drive().folders().forEach(it -> it.rot(true, () -> false, 3));
                 case "rot-rows" -> node.drive().folders().forEach(Folder::rotRows);
-                case "go-on" -> node.machine().accept(node.node()::goOn);
+                case "rot-since-copy" -> node.drive().folders().forEach(it -> it.rotSince(requireNonNull(requireNonNull(copies.get(node)).folders().get(it.replica()))));
+ case "go-on" -> node.machine().accept(node.node()::goOn);
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);
                 case "crowd" -> node.drive().setCrowded(true);
@@ -137,6 +143,17 @@ final class NodeCommands {
         List<MetadataRow> all = stage.world().await(catalog.read(notes, "", 100));
         String last = all.get(all.size() - 1).key();
         stage.world().await(catalog.erase(notes, all.get(0).key(), last + "0", Long.MAX_VALUE / 2));
+    }
+
+    /** As if release 0.6.0 had heard the shard's replicas, which noted only their vectors. */
+    private void ageHearings(Shard shard) {
+        MetadataStore catalog = store.operator().clientIn(0).metadata();
+        MetadataPartition vouchers = MetadataPartition.inGroup("vouchers", shard.storage() + "/" + shard.range().from());
+        for (MetadataRow row : stage.world().await(catalog.read(vouchers, "", 100))) {
+            TakenBaseline heard = new TakenBaseline(shard, Tagged.decode(Voucher.class, row.value()).upTo(), List.of());
+            stage.world().await(catalog.erase(vouchers, row.key(), row.key(), 2));
+            stage.world().await(catalog.write(MetadataPartition.inGroup("heard", shard.storage()), List.of(new MetadataRow(row.key(), 1, Tagged.encode(heard)))));
+        }
     }
 
     private void loseCatalog(int site) {

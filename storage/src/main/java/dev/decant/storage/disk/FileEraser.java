@@ -1,4 +1,5 @@
 package dev.decant.storage.disk;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 
 import java.lang.reflect.Constructor;
 import java.util.Arrays;
@@ -76,7 +77,9 @@ final class FileEraser {
                 .thenComparing(KeyRange::from, Arrays::compareUnsigned)
                 .thenComparing(KeyRange::to, Arrays::compareUnsigned));
         requests.forEach(it -> ranges.addAll(it.ranges));
-        if (!ranges.stream().allMatch(it -> it.compact(database)) || !beginNewManifest()) {
+        // One that is running keeps what the snapshots of its beginning needed, in files that pass for rewritten ones.
+        BottommostLevelCompaction lastLevel = database.use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0 ? BottommostLevelCompaction.kForce : BottommostLevelCompaction.kForceOptimized;
+        if (!ranges.stream().allMatch(it -> it.compact(database, lastLevel)) || !beginNewManifest()) {
             return false;
         }
         suspects = filesLike("[0-9]+\\.sst|MANIFEST-[0-9]+");

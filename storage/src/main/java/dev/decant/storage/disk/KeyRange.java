@@ -199,11 +199,15 @@ record KeyRange(Column column, byte[] from, byte[] to) {
 
     /** Writes its files again. False if a hold, or the closing, has cut it short. */
     boolean compact(Database database) {
+        return compact(database, CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+    }
+
+    boolean compact(Database database, CompactRangeOptions.BottommostLevelCompaction lastLevel) {
         return database.use(rocks -> {
             try (CompactRangeOptions options = new CompactRangeOptions()) {
                 options.setExclusiveManualCompaction(false)
                         .setAllowWriteStall(true)
-                        .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+                        .setBottommostLevelCompaction(lastLevel);
                 rocks.compactRange(database.handle(column), from, to, options);
                 return true;
             } catch (RocksDBException e) {

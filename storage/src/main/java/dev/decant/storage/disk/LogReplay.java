@@ -43,7 +43,7 @@ final class LogReplay {
         try {
             RecordFile.forEachIntact(log, replay::take);
             if (RecordFile.wholeBytes(log) < Files.size(log)) {
-                omissions.noteDamage();
+                omissions.noteDamage(log);
             }
         } catch (IOException | DiskFailure e) {
             omissions.passOver(log, e);

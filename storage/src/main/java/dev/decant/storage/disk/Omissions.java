@@ -1,4 +1,6 @@
 package dev.decant.storage.disk;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.DiskFailure;
@@ -8,7 +10,7 @@ import java.nio.file.Path;
 /** Decides what the readers of one damaged folder may pass over, and remembers that they have. */
 final class Omissions {
     private final BadSectors badSectors;
-    private volatile boolean hasDamage;
+    private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
     private volatile boolean hasUnread;
 
     Omissions(BadSectors badSectors) {
@@ -19,16 +21,18 @@ final class Omissions {
     void passOver(Path file, Exception error) {
         DiskFailure failure = Failures.of(error);
         if (failure.kind() == DiskFailure.Kind.DAMAGED) {
-            noteDamage();
-        } else if (failure.kind() == DiskFailure.Kind.FOREIGN || badSectors.keepsFailing(file, failure)) {
+            noteDamage(file); } else if (failure.kind() == DiskFailure.Kind.FOREIGN || badSectors.keepsFailing(file, failure)) {
             noteUnread();
         } else {
             throw new Unavailable("it cannot read " + file + ": " + failure.getMessage());
         }
     }
 
-    void noteDamage() {
-        hasDamage = true;
+    void noteDamage(Path file) { damaged.add(file); }
+
+    /** A write-ahead log has all of a write in one place. After a flush, its entry and its log's end lie in two files. */
+    boolean mayHideAWholeWrite() {
+        return damaged.size() > 1 || damaged.stream().anyMatch(it -> !it.toString().endsWith(".sst"));
     }
 
     void noteUnread() {
@@ -36,6 +40,6 @@ final class Omissions {
     }
 
     LeftOut worst() {
-        return hasUnread ? LeftOut.UNREAD : hasDamage ? LeftOut.DAMAGE : LeftOut.NOTHING;
+        return hasUnread ? LeftOut.UNREAD : damaged.isEmpty() ? LeftOut.NOTHING : LeftOut.DAMAGE;
     }
 }

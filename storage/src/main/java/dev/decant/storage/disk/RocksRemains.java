@@ -104,6 +104,11 @@ final class RocksRemains implements Remains {
     }
 
     @Override
+    public boolean mayHideItsEnd() {
+        return omissions.mayHideAWholeWrite();
+    }
+
+    @Override
     public boolean isSpare() {
         return isSpare;
     }

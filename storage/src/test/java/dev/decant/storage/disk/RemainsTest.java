@@ -121,6 +121,23 @@ class RemainsTest {
     }
 
     @Test
+    void aTornLogMayHideTheLastWrites() throws IOException {
+        for (Path file : machine.files(".*\\.log")) {
+            flip(file, (int) Files.size(file) - 1);
+        }
+        assertThat(setAside().mayHideItsEnd()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void itTakesTwoSortedFilesToHideTheLastWrites(int files) throws IOException {
+        for (Path file : machine.files(".*\\.sst").subList(0, files)) {
+            Files.write(file, new byte[100]);
+        }
+        assertThat(setAside().mayHideItsEnd()).isEqualTo(files == 2);
+    }
+
+    @Test
     void aFileThatLostItsLastByteIsKnownToBeLeftOut() throws IOException {
         Path file = machine.files(".*\\.sst").get(0);
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));

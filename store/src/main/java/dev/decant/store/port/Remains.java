@@ -25,6 +25,11 @@ public interface Remains {
     /** The worst that it has left out so far. */
     LeftOut leftOut();
 
+    /** Whether that may be all that tells of its last writes, so that the rest looks like an older folder. */
+    default boolean mayHideItsEnd() {
+        return leftOut() != LeftOut.NOTHING;
+    }
+
     /** Whether it is known that no join has had to rely on it. */
     boolean isSpare();
 

@@ -54,9 +54,7 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
         return remains;
     }
 
-    /** Whether it says of any log how far that had come. */
-    public boolean showsALog() {
-        return showsALog;
+    /** Whether it says how far its logs had come. Only a reading of them finds their damage. */ public boolean showsItsEnd() { return showsALog && !remains.mayHideItsEnd();
     }
 
     /** Those of which it may have rows, if its replica knows of these. It does not block. */

@@ -94,7 +94,7 @@ final class Carrier {
     CompletableFuture<Outcome> carry(Carry carry, BooleanSupplier wanted) {
         return carryToAll(carry, wanted)
                 .thenCompose(carried -> carried.voucher()
-                        .map(it -> new HeardCopies(bench).record(carry.from(), it))
+                        .map(it -> new HeardCopies(bench.catalog()).record(carry.from(), it))
                         .orElseGet(Async::done)
                         .thenApply(recorded -> carried.outcome));
     }

@@ -56,15 +56,16 @@ final class LateRows {
 
     /** By the lists alone, so that a row which it does not spare is known to have been deleted. */
     CompletableFuture<Judge> judgeByLists() {
-        return notes.read()
-                .thenCompose(this::sinceThisCopy)
-                .thenApply(since -> since.stream()
+        return sinceThisCopy().thenApply(since -> since.stream()
                         .filter(CollectionNotes.Note::hasList)
                         .<Judge>map(it -> notes.listOf(it)::unlisted)
                         .reduce(keeping(row -> true), LateRows::both));
     }
 
-    private CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy(List<CollectionNotes.Note> all) {
+    /** The collections that may have dropped markers of its rows. */
+ CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy() { return notes.read().thenCompose(this::sinceThisCopy); }
+
+ private CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy(List<CollectionNotes.Note> all) {
         Set<Long> floors = floorsInEffect(floor, all);
         String copy = carry.from().storage();
         return new OrphanCopies(bench.catalog())

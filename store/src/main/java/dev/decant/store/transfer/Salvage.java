@@ -1,4 +1,5 @@
 package dev.decant.store.transfer;
+import dev.decant.store.call.ReplicaCalls;
 
 import dev.decant.protocol.documents.LostWrites;
 import dev.decant.protocol.port.Event;
@@ -56,6 +57,7 @@ final class Salvage {
     private final List<ShardRecord> borrowed = new ArrayList<>();
     private boolean hasLooked;
     private boolean isReplaced;
+ private boolean mustStayEmpty;
 
     private static final class Folder {
         final RemainsSnapshot rows;
@@ -88,6 +90,20 @@ final class Salvage {
 
     /** For a replica that knows no shard yet. It goes by those of a neighbour. */
     CompletableFuture<Void> once(Holder voter) {
+        mustStayEmpty = true;
+        return borrowShardsOf(voter).thenCompose(listed -> round()).thenCompose(looked -> round());
+    }
+
+    /** A replica whose disk is full hears of no shard, and cannot vote, until a folder has made room. */
+    private CompletableFuture<Void> borrowShardsIfFull() {
+        return folders.isEmpty() || !borrowed.isEmpty() || isReplaced || run.voice().voting() || run.hasRoom() || Revival.in(run.self().id().group()) != Revival.ALL
+            ? Async.done()
+            : bench.quorums().askAll(run.self().id().group(), bench.site(), ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of()))
+                .thenCompose(quorum -> borrowShardsOf(quorum.get(0).from()));
+    }
+
+    private CompletableFuture<Void> borrowShardsOf(Holder voter) {
+        List<ShardRecord> listed = new ArrayList<>();
         boolean[] hasMore = {true};
         return Async.repeatWhile(
                         () -> hasMore[0],
@@ -99,16 +115,13 @@ final class Salvage {
                                         new TransferCalls.AskInventory(
                                                 0,
                                                 LogVector.EMPTY,
-                                                borrowed.stream()
-                                                        .map(ShardRecord::shard)
+                                                listed.stream().map(ShardRecord::shard)
                                                         .reduce((earlier, later) -> later)),
                                         bench.limits().callTimeout())
                                 .thenAccept(page -> {
-                                    page.body().shards().forEach(it -> borrowed.add(ShardRecord.unknown(it.shard())));
+                                    page.body().shards().forEach(it -> listed.add(ShardRecord.unknown(it.shard())));
                                     hasMore[0] = page.body().hasMore();
-                                }))
-                .thenCompose(listed -> round())
-                .thenCompose(looked -> round());
+                                })).thenRun(() -> borrowed.addAll(listed));
     }
 
     /** The replica will never vote, and so never knows more than it does now. */
@@ -150,7 +163,7 @@ final class Salvage {
             return Async.done();
         }
         return hasLooked
-                ? Async.forEach(List.copyOf(folders), 1, this::carryOrRest)
+                ? borrowShardsIfFull().thenCompose(known -> Async.forEach(List.copyOf(folders), 1, this::carryOrRest))
                         .thenCompose(carried -> Async.forEach(List.copyOf(kept), 1, this::forgetIfGone))
                 : run.remains().thenAccept(all -> {
                     all.forEach(it -> folders.add(new Folder(it)));
@@ -176,9 +189,8 @@ final class Salvage {
 
     private CompletableFuture<Void> carryFrom(Folder from) {
         // The folder may have lost a shard's name and kept its rows. A replica that votes has its neighbours' records.
-        // One whose disk is full cannot vote until the folder has made room, so the folder's own list then has to do.
         boolean knowsAllShards = run.voice().voting() || isReplaced || !borrowed.isEmpty();
-        List<Shard> known = from.rows.shardsAmong(borrowed.isEmpty() ? run.shards(any -> true) : borrowed);
+        List<Shard> known = from.rows.shardsAmong(Stream.concat(run.shards(any -> true).stream(), borrowed.stream()).toList());
         return Async.forEach(
                         known.stream()
                                 .filter(it -> !from.done.contains(it) && !from.unclaimed.contains(it))
@@ -192,7 +204,7 @@ final class Salvage {
                             return failure == null && isDone && from.done.add(shard);
                         }))
                 .thenCompose(tried -> from.done.containsAll(known)
-                                && (knowsAllShards || (!run.hasRoom() && !known.isEmpty()))
+                                && (knowsAllShards || (!run.hasRoom() && Group.isCatalog(run.self().id().group())))
                                 && run.isOpen()
                         ? deleteOrKeep(from, known)
                         : Async.done());
@@ -201,11 +213,18 @@ final class Salvage {
     private CompletableFuture<Boolean> carry(Folder from, Shard shard) {
         boolean hasNoJoinAhead = run.voice().voting() || isReplaced;
         return switch (Revival.in(shard.group())) {
-            case ALL -> carryAll(from, shard);
+            case ALL -> carryAll(from, shard).exceptionallyCompose(failure -> sealLikeTheQuorum(shard).thenCompose(looked -> CompletableFuture.failedFuture(failure)));
             case UNHEARD -> hasNoJoinAhead ? carryUnheard(from, shard) : CompletableFuture.completedFuture(false);
             case FOR_A_JOIN -> CompletableFuture.completedFuture(hasNoJoinAhead);
             case NONE -> CompletableFuture.completedFuture(true);
         };
+    }
+
+    /** The seal would come by the log, but only after rows for which there is no room. */
+    private CompletableFuture<Void> sealLikeTheQuorum(Shard shard) {
+        return mustStayEmpty || run.hasRoom() || run.shard(shard).state().isSealed() ? Async.done()
+            : bench.quorums().askAll(shard.group(), bench.site(), it -> bench.marks().of(it, shard))
+              .thenCompose(quorum -> quorum.stream().anyMatch(it -> it.body().shard().state().isSealed()) ? run.seal(shard) : Async.done());
     }
 
     private CompletableFuture<Boolean> carryAll(Folder from, Shard shard) {
@@ -274,7 +293,7 @@ final class Salvage {
         return heardByVoters(known)
                 .thenCompose(heard ->
                         bench.work(Optional.of(priorityOf(from)), () -> from.rows.mayHideMoreThan(heard, filled)))
-                .thenCompose(mayHide -> mayHide || from.rows.showsALog() || known.isEmpty()
+                .thenCompose(mayHide -> mayHide || from.rows.showsItsEnd() || known.isEmpty()
                         ? CompletableFuture.completedFuture(mayHide)
                         : mayOtherSitesHaveLost(known.get(0)))
                 .thenCompose(mayHide ->
