@@ -45,7 +45,7 @@ class AssumptionsTest {
                 put k 1 at west-s1
                 wait 15s
                 node east-hot3 kill
-                node west-hot* put-back
+                node west-hot* put-back,power-off
                 unwire
                 node west-hot* recover
                 wait 30s
@@ -114,6 +114,7 @@ class AssumptionsTest {
                 wait 1s
                 copy-disks catalog in east
                 doc try mine
+                node east-catalog* power-off
                 put-back
                 await nodes
                 wait 1m
@@ -121,7 +122,7 @@ class AssumptionsTest {
                 end
                 """);
 
-        assertThat(told).contains("doc try mine\n  ok\nput-back");
+        assertThat(told).contains("doc try mine\n  ok\nnode");
         assumeFalse(told.contains("doc try mine\n  ok\nend"), "expected to fail: old disks leave no sign");
     }
 

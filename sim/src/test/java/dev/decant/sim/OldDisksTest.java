@@ -7,7 +7,7 @@ import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
 import org.junit.jupiter.api.Test;
 
-/** Where nothing in reach can tell what a disk has had. Each is expected to fail. */
+/** Where nothing in reach can tell what a disk has had. */
 class OldDisksTest {
     @Test
     void oneWhoseVouchersAreAllLostSavesNoErasedDocument() {
@@ -41,9 +41,7 @@ class OldDisksTest {
         assumeTrue(told.endsWith("  no\n"), "expected to fail: it may be a write's last copy");
     }
 
-    @Test
-    void aGroupThatWasFoundedOnTwoRemovedNodesNeedsNoOperator() {
-        String told = tell("""
+    private static final String FOUNDED_ON_TWO_REMOVED = """
                 deploy east,west
                 wire west-s1 * write:holders* refused
                 add annex@cold at west-s1 &
@@ -65,7 +63,17 @@ class OldDisksTest {
                 give-up in east
                 wait 1m
                 waits east-cold3
-                """);
+                """;
+
+    @Test
+    void aGroupThatWasFoundedOnTwoRemovedNodesNeedsNoOperator() {
+        assertThat(tell(FOUNDED_ON_TWO_REMOVED)).endsWith("  for nothing\n").contains("for nothing\ngive-up");
+    }
+
+    @Test
+    void norDoesItIfTheThirdHasRestartedSince() {
+        String told = tell(FOUNDED_ON_TWO_REMOVED.replace(
+                "heal\n", "crash east-m*\nheal\nwait 30s\nnode east-cold3 kill,recover\nrecover east-m*\n"));
 
         assertThat(told).endsWith("  for nothing\n").containsPattern("3m\nwaits.*\n.*(east-cold[12]|for nothing)");
         assumeTrue(told.contains("for nothing\ngive-up"), "expected to fail: those two may have voted together");

@@ -1,6 +1,4 @@
 package dev.decant.mover.groups;
-import dev.decant.store.transfer.MarkReader;
-import dev.decant.store.transfer.HeardCopies;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableIncarnation;
@@ -13,6 +11,8 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.CollectionNotes;
 import dev.decant.store.transfer.ErasureCalls;
+import dev.decant.store.transfer.HeardCopies;
+import dev.decant.store.transfer.MarkReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -93,17 +93,20 @@ final class AbsentReplicas {
                                                         store.limits().callTimeout())
                                                 .thenAccept(covered -> {})
                                         : copies.hear(
-                                                holder,
-                                                shard,
-                                                task.table(),
-                                                source,
-                                                Copies.sieveOf(task.table(), incarnation)).thenCompose(heard -> requireVoucher(mark.body()))))); }
+                                                        holder,
+                                                        shard,
+                                                        task.table(),
+                                                        source,
+                                                        Copies.sieveOf(task.table(), incarnation))
+                                                .thenCompose(heard -> requireVoucher(mark.body())))));
+    }
 
     /** Without that or a list, its purge would take the deleted documents for last copies. */
     private CompletableFuture<Void> requireVoucher(MarkReader.Mark heard) {
         return new HeardCopies(store.metadata()).vouchFor(heard).thenAccept(isVouched -> {
             if (!isVouched) {
-                throw new Unavailable("it has yet to purge storage " + heard.shard().shard().storage());
+                throw new Unavailable(
+                        "it has yet to purge storage " + heard.shard().shard().storage());
             }
         });
     }

@@ -1,5 +1,4 @@
 package dev.decant.mover.groups;
-import dev.decant.store.transfer.ReopenedTables;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.catalog.TableIncarnation;
@@ -9,6 +8,7 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.ReopenedTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -73,19 +73,19 @@ public record SiteSurvey(
 
     /**
      * Whether it is a first holder, and both neighbours answer that they know no term of it. It could have voted only after each had
-     * synced one. Two emptied disks would say the same, so this counts only for a node that had been found to hold nothing.
-     */
+     * synced one. Two emptied disks would say the same, so this counts only for a node that had been found to hold nothing. One neighbour will do if it cannot have forgotten anything. */
     boolean isUnmet(Group group, Holder holder) {
-        return !Group.isCatalog(group.id())
-                && holder.id().rank() == 0
-                && group.seats() == Group.FULL_SEATS
-                && IntStream.range(0, group.seats())
-                        .filter(seat -> seat != holder.seat())
-                        .mapToObj(seat -> group.admitted(site, seat))
-                        .allMatch(witness -> reportOf(witness.node())
-                                .flatMap(it -> it.of(witness.id()))
-                                .filter(it -> it.unmet().contains(holder.seat()))
-                                .isPresent());
+        if (Group.isCatalog(group.id()) || holder.id().rank() != 0 || group.seats() != Group.FULL_SEATS) {
+            return false;
+        }
+        List<NodeCalls.ReplicaReport> denials = IntStream.range(0, group.seats())
+                .filter(seat -> seat != holder.seat())
+                .mapToObj(seat -> group.admitted(site, seat))
+                .flatMap(witness -> reportOf(witness.node()).flatMap(it -> it.of(witness.id())).stream())
+                .filter(it -> it.unmet().contains(holder.seat()))
+                .toList();
+        return denials.size() == group.seats() - 1
+                || denials.stream().anyMatch(it -> it.isFirstRun() && it.id().rank() == 0);
     }
 
     /** Whether its node answers, and does not show it. */

@@ -95,6 +95,7 @@ final class PaperSite {
                                         bytes.get(it.id().group()),
                                         unmet.getOrDefault(it.node(), List.of()),
                                         false,
+                                        false,
                                         false),
                                 Collectors.toList())));
         Map<String, NodeCalls.Report> reports = new HashMap<>();

@@ -35,7 +35,7 @@ class NodeMonitorTest {
                                     node,
                                     waitingFor,
                                     List.of(new NodeCalls.ReplicaReport(
-                                            id, waitingFor, false, 0, List.of(), false, false)),
+                                            id, waitingFor, false, 0, List.of(), false, false, false)),
                                     0,
                                     0,
                                     0,

@@ -274,11 +274,11 @@ public final class Drive {
 
                         @Override
                         public boolean mayHideItsEnd() {
-        return found.wreck.mayHideItsEnd();
-    }
+                            return found.wreck.mayHideItsEnd();
+                        }
 
-    @Override
-    public boolean isSpare() {
+                        @Override
+                        public boolean isSpare() {
                             return found.isSpare;
                         }
 

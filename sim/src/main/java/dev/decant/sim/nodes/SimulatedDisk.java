@@ -29,6 +29,7 @@ final class SimulatedDisk implements Disk {
     private final SimulatedWorkers workers;
     private final Consumer<DiskFailure> onFailure;
     private final Optional<byte[]> proof;
+    private final boolean isRefuted;
     private final Deque<Unsynced> unsynced = new ArrayDeque<>();
     private CompletableFuture<Void> lastWrite = Async.done();
     private @Nullable DiskFailure failure;
@@ -42,6 +43,7 @@ final class SimulatedDisk implements Disk {
         proof = Optional.ofNullable(folder.proof)
                 .filter(it -> it.syncs() <= folder.image().syncs())
                 .map(Folder.Proof::note);
+        isRefuted = folder.proof != null && proof.isEmpty();
         folder.proof = null;
         proof.ifPresent(this::count);
     }
@@ -181,6 +183,11 @@ final class SimulatedDisk implements Disk {
             count(note);
             drive.watcher.mayVoteAnew(folder);
         }
+    }
+
+    @Override
+    public boolean isRefuted() {
+        return isRefuted;
     }
 
     @Override

@@ -1,9 +1,9 @@
 package dev.decant.sim.nodes;
-import java.util.EnumSet;
-import java.util.Set;
 
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -28,6 +28,10 @@ record Wreck(DiskImage shown, boolean hasHoles, boolean mayHideItsEnd, int readE
                 return true;
             });
         }
-        return new Wreck(deleted.after(intact.changes()), !withHoles.isEmpty(), withHoles.contains(Disk.Column.LOG) && withHoles.contains(Disk.Column.STATE), readErrors);
+        return new Wreck(
+                deleted.after(intact.changes()),
+                !withHoles.isEmpty(),
+                withHoles.contains(Disk.Column.LOG) && withHoles.contains(Disk.Column.STATE),
+                readErrors);
     }
 }

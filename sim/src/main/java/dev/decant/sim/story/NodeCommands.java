@@ -1,8 +1,4 @@
 package dev.decant.sim.story;
-import dev.decant.store.format.Voucher;
-import dev.decant.store.format.Tagged;
-import dev.decant.store.transfer.TakenBaseline;
-import dev.decant.store.format.Shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
@@ -19,6 +15,10 @@ import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tagged;
+import dev.decant.store.format.Voucher;
+import dev.decant.store.transfer.TakenBaseline;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -58,7 +58,8 @@ final class NodeCommands {
             case "put-back" -> rejoin(List.copyOf(copies.keySet()), this::putBack);
             case "forget-facts" -> loseCatalog(stage.site(words.after("in")));
             case "forget-collections" -> forgetCollections();
- case "age-hearings" -> stage.world().backend().storages().forEach(it -> Shard.allOf(it).forEach(this::ageHearings));
+            case "age-hearings" ->
+                stage.world().backend().storages().forEach(it -> Shard.allOf(it).forEach(this::ageHearings));
             case "surface" -> {
                 store.surface(words.word(1));
                 stage.world().runFor(ofMillis(500));
@@ -78,8 +79,12 @@ final class NodeCommands {
                 case "shred" -> node.drive().folders().forEach(it -> it.damage(true));
                 case "rot-with-errors" -> node.drive().folders().forEach(it -> it.rot(true, () -> false, 3));
                 case "rot-rows" -> node.drive().folders().forEach(Folder::rotRows);
-                case "rot-since-copy" -> node.drive().folders().forEach(it -> it.rotSince(requireNonNull(requireNonNull(copies.get(node)).folders().get(it.replica()))));
- case "go-on" -> node.machine().accept(node.node()::goOn);
+                case "rot-since-copy" ->
+                    node.drive()
+                            .folders()
+                            .forEach(it -> it.rotSince(requireNonNull(
+                                    requireNonNull(copies.get(node)).folders().get(it.replica()))));
+                case "go-on" -> node.machine().accept(node.node()::goOn);
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);
                 case "crowd" -> node.drive().setCrowded(true);
@@ -148,11 +153,16 @@ final class NodeCommands {
     /** As if release 0.6.0 had heard the shard's replicas, which noted only their vectors. */
     private void ageHearings(Shard shard) {
         MetadataStore catalog = store.operator().clientIn(0).metadata();
-        MetadataPartition vouchers = MetadataPartition.inGroup("vouchers", shard.storage() + "/" + shard.range().from());
+        MetadataPartition vouchers = MetadataPartition.inGroup(
+                "vouchers", shard.storage() + "/" + shard.range().from());
         for (MetadataRow row : stage.world().await(catalog.read(vouchers, "", 100))) {
-            TakenBaseline heard = new TakenBaseline(shard, Tagged.decode(Voucher.class, row.value()).upTo(), List.of());
+            TakenBaseline heard = new TakenBaseline(
+                    shard, Tagged.decode(Voucher.class, row.value()).upTo(), List.of());
             stage.world().await(catalog.erase(vouchers, row.key(), row.key(), 2));
-            stage.world().await(catalog.write(MetadataPartition.inGroup("heard", shard.storage()), List.of(new MetadataRow(row.key(), 1, Tagged.encode(heard)))));
+            stage.world()
+                    .await(catalog.write(
+                            MetadataPartition.inGroup("heard", shard.storage()),
+                            List.of(new MetadataRow(row.key(), 1, Tagged.encode(heard)))));
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.decant.sim.nodes;
-import dev.decant.protocol.catalog.Step;
 
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.decant.protocol.catalog.Step;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,8 @@ class FullAndDamagedTest {
     void soDoTwoOfOneGroup() {
         returnFullAndDamaged(List.of(node, store.node("east-hot2")));
 
-        assertThat(node.node().report().replicas()).anyMatch(it -> it.waitingFor().contains("disk"));
+        assertThat(node.node().report().replicas())
+                .anyMatch(it -> it.waitingFor().contains("disk"));
         assumeTrue(node.drive().remains().findAny().isEmpty(), "expected to fail: no quorum can take their rows");
     }
 

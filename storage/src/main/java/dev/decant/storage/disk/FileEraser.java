@@ -1,5 +1,4 @@
 package dev.decant.storage.disk;
-import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 
 import java.lang.reflect.Constructor;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableDBOptions;
 
 /**
@@ -78,7 +78,10 @@ final class FileEraser {
                 .thenComparing(KeyRange::to, Arrays::compareUnsigned));
         requests.forEach(it -> ranges.addAll(it.ranges));
         // One that is running keeps what the snapshots of its beginning needed, in files that pass for rewritten ones.
-        BottommostLevelCompaction lastLevel = database.use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0 ? BottommostLevelCompaction.kForce : BottommostLevelCompaction.kForceOptimized;
+        BottommostLevelCompaction lastLevel =
+                database.use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0
+                        ? BottommostLevelCompaction.kForce
+                        : BottommostLevelCompaction.kForceOptimized;
         if (!ranges.stream().allMatch(it -> it.compact(database, lastLevel)) || !beginNewManifest()) {
             return false;
         }

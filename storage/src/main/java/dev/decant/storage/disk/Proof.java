@@ -39,6 +39,9 @@ final class Proof implements AutoCloseable {
     private static final int BOOT = 768;
     private static final int FOLDER = 1024;
 
+    /** In place of a note, until the replica keeps its next. */
+    private static final byte[] REFUTED = "refuted".getBytes(UTF_8);
+
     private final ByteBuffer page;
     private final Runnable unlock;
 
@@ -92,6 +95,19 @@ final class Proof implements AutoCloseable {
     }
 
     Optional<byte[]> note() {
+        return kept().filter(it -> !isRefuted());
+    }
+
+    /** The disk is not as the page says, which means something only beside a note. */
+    void refute() {
+        kept().ifPresent(any -> keep(REFUTED));
+    }
+
+    boolean isRefuted() {
+        return kept().filter(it -> Arrays.equals(it, REFUTED)).isPresent();
+    }
+
+    private Optional<byte[]> kept() {
         long at = word(NOTE);
         return at == FIRST_NOTE || at == SECOND_NOTE ? Optional.of(bytesAt(page, (int) at)) : Optional.empty();
     }

@@ -39,7 +39,7 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
         ManifestEnd.mendCurrent(path);
         ManifestEnd found = manifestBeforeOpening();
         if (!found.reaches(proof.manifest())) {
-            proof.dropNote();
+            proof.refute();
         }
         Database database = new Database(engine, path, profile, false);
         return prepare(database, proof, rocks -> {
@@ -102,7 +102,7 @@ record ReplicaFolder(Path path, Identity identity, DiskProfile profile) {
             database.run(claim);
             long tally = Tally.of(database).sum();
             if (!proof.agreesWith(tally)) {
-                proof.dropNote();
+                proof.refute();
             }
             proof.count(tally);
             proof.expect(tally);

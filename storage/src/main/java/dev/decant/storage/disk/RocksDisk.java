@@ -28,6 +28,7 @@ final class RocksDisk implements Disk {
 
     private final Database database;
     private final Proof proof;
+    private final boolean isRefuted;
     private final Optional<byte[]> noteAtOpening;
     private final DiskThreads threads;
     private final DiskActivity activity;
@@ -51,6 +52,7 @@ final class RocksDisk implements Disk {
         this.database = database;
         this.proof = proof;
         this.noteAtOpening = proof.note();
+        this.isRefuted = proof.isRefuted();
         this.threads = threads;
         this.activity = activity;
         this.hasTables = !database.profile().hasLines();
@@ -243,6 +245,11 @@ final class RocksDisk implements Disk {
         if (!isClosing) {
             proof.keep(note);
         }
+    }
+
+    @Override
+    public boolean isRefuted() {
+        return isRefuted;
     }
 
     @Override

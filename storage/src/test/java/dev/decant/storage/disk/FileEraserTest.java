@@ -1,6 +1,4 @@
 package dev.decant.storage.disk;
-import java.util.concurrent.TimeUnit;
-import org.rocksdb.MutableColumnFamilyOptions;
 
 import static dev.decant.storage.disk.Machine.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -20,11 +18,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.MutableColumnFamilyOptions;
 
 @Timeout(300)
 class FileEraserTest {
@@ -93,24 +93,41 @@ class FileEraserTest {
     @Test
     void anErasureTakesWhatARunningCompactionKeepsForAnEndedSnapshot() throws Exception {
         Database database = disk.database();
-        database.run(rocks -> rocks.setOptions(database.handle(Column.ROWS), MutableColumnFamilyOptions.builder().setTargetFileSizeBase(1).setDisableAutoCompactions(true).build()));
+        database.run(rocks -> rocks.setOptions(
+                database.handle(Column.ROWS),
+                MutableColumnFamilyOptions.builder()
+                        .setTargetFileSizeBase(1)
+                        .setDisableAutoCompactions(true)
+                        .build()));
         // Its first file is begun before the erasure, and these rows push the secret into a later one.
         for (int i = 0; i < 4; i++) {
-            await(disk.write(Rows.put("A" + i, "0".repeat(20_000)).put(Column.ROWS, Rows.bytes("c"), Rows.bytes("kept"))));
+            await(disk.write(
+                    Rows.put("A" + i, "0".repeat(20_000)).put(Column.ROWS, Rows.bytes("c"), Rows.bytes("kept"))));
         }
         try (DiskSnapshot older = disk.snapshot()) {
             deleteTheSecret();
             database.flush();
             database.gate().setShut(true);
-            database.run(rocks -> rocks.setOptions(database.handle(Column.ROWS), MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(1).setDisableAutoCompactions(false).build()));
-            while (database.gate().waiting() == 0 && database.use(rocks -> rocks.getColumnFamilyMetaData(database.handle(Column.ROWS)).levels().get(0).size()) > 0) {
+            database.run(rocks -> rocks.setOptions(
+                    database.handle(Column.ROWS),
+                    MutableColumnFamilyOptions.builder()
+                            .setLevel0FileNumCompactionTrigger(1)
+                            .setDisableAutoCompactions(false)
+                            .build()));
+            while (database.gate().waiting() == 0
+                    && database.use(rocks -> rocks.getColumnFamilyMetaData(database.handle(Column.ROWS))
+                                    .levels()
+                                    .get(0)
+                                    .size())
+                            > 0) {
                 Thread.sleep(10);
             }
             assertThat(Rows.in(older)).containsValue(SECRET);
         }
 
         CompletableFuture<Void> erased = disk.erase(RANGES);
-        CompletableFuture<Void> opened = CompletableFuture.runAsync(() -> database.gate().setShut(false), CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+        CompletableFuture<Void> opened = CompletableFuture.runAsync(
+                () -> database.gate().setShut(false), CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
         disk.eraser().work(() -> false);
         await(opened);
         finish(erased);

@@ -128,6 +128,7 @@ public final class NodeCalls {
      * @param bytes what it takes of the disk
      * @param unmet the seats of its site of which it knows no term. None while its disk is closed
      * @param isFull whether it refuses rows for want of room
+     * @param isFirstRun whether its process has run since before it was listed, and has opened its disk only once
      */
     public record ReplicaReport(
             @Tag(1) ReplicaId id,
@@ -136,7 +137,8 @@ public final class NodeCalls {
             @Tag(4) long bytes,
             @Tag(64) List<Integer> unmet,
             @Tag(65) boolean isVoting,
-            @Tag(80) boolean isFull) {
+            @Tag(80) boolean isFull,
+            @Tag(85) boolean isFirstRun) {
         /** Earlier releases say so only by waiting for nothing. */
         public boolean votes() {
             return isVoting || waitingFor.isEmpty();

@@ -61,6 +61,7 @@ public final class StoreNode implements Network.Service {
     private boolean isRemoved;
     private boolean wasToldToGoOn;
     private boolean hasSeenFounding;
+    private Optional<List<Long>> firstListed = Optional.empty();
 
     /** @throws IllegalArgumentException if the data folder is another node's or another cluster's */
     public StoreNode(NodePorts ports, NodeRef self, StoreAccess access, StoreLimits limits) {
@@ -177,7 +178,11 @@ public final class StoreNode implements Network.Service {
                                 .replica()
                                 .current()
                                 .filter(run -> !run.hasRoom())
-                                .isPresent()))
+                                .isPresent(),
+                        firstListed
+                                        .filter(ids -> !ids.contains(it.getKey().group()))
+                                        .isPresent()
+                                && !it.getValue().replica().hasRunBefore()))
                 .toList();
         String waitingFor = hosted.values().stream()
                 .filter(it -> !it.replica().isReplaced() && !unused.canDoWithout(it))
@@ -278,7 +283,10 @@ public final class StoreNode implements Network.Service {
                                         .thenAccept(
                                                 it -> isRemoved |= it.stage().isRemoved()),
                                 store.catalogHolders().compareWithCopy(self).thenRun(this::hostCatalogs))
-                        .thenCombine(directory.groupIdsOf(self.name()), (read, ids) -> withHosted(ids)))
+                        .thenCombine(directory.groupIdsOf(self.name()), (read, ids) -> {
+                            firstListed = firstListed.or(() -> Optional.of(ids));
+                            return withHosted(ids);
+                        }))
                 .thenCompose(ids -> Async.map(ids, id -> directory.readGroup(id).thenAccept(this::host)))
                 .thenCompose(all -> Async.bestEffort(keepNote(true)))
                 .thenCompose(kept -> unused.look(hosted.values()))

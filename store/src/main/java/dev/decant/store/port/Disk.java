@@ -94,6 +94,11 @@ public interface Disk {
     /** The last note from before this opening, if it is from this boot and the disk still has every write that it counted. */
     Optional<byte[]> proof();
 
+    /** Whether there was such a note, and the disk is not as it counted. No loss of power does that. */
+    default boolean isRefuted() {
+        return false;
+    }
+
     /** Waits for what is under way. Snapshots that are still open fail from then on. */
     CompletableFuture<Void> close();
 }

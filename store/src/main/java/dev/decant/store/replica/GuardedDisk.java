@@ -123,6 +123,10 @@ final class GuardedDisk {
         return blocking(disk::proof);
     }
 
+    boolean isRefuted() {
+        return blocking(disk::isRefuted);
+    }
+
     DiskSnapshot snapshot() {
         requireOpen();
         DiskSnapshot snapshot = blocking(disk::snapshot);

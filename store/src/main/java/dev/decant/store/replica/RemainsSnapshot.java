@@ -54,7 +54,9 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
         return remains;
     }
 
-    /** Whether it says how far its logs had come. Only a reading of them finds their damage. */ public boolean showsItsEnd() { return showsALog && !remains.mayHideItsEnd();
+    /** Whether it says how far its logs had come. Only a reading of them finds their damage. */
+    public boolean showsItsEnd() {
+        return showsALog && !remains.mayHideItsEnd();
     }
 
     /** Those of which it may have rows, if its replica knows of these. It does not block. */

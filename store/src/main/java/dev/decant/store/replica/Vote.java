@@ -124,7 +124,8 @@ final class Vote {
     private LossSigns signsAtOpening() {
         Layout.Terms terms = core.state().terms();
         if (!terms.own().equals(Term.NONE)) {
-            return LossSigns.ofEndedLog(terms.log(), core.state().vector());
+            return LossSigns.ofEndedLog(terms.log(), core.state().vector())
+                    .and(core.disk().isRefuted() ? LossSigns.CERTAIN : LossSigns.NONE);
         }
         return LossSigns.ofEmptyDisk(
                 core.self().id().rank() == 0 && core.roster().isFirstRunEver());

@@ -1,30 +1,29 @@
 package dev.decant.store.transfer;
-import dev.decant.protocol.port.Unavailable;
-import dev.decant.store.format.ShardRecord;
-import dev.decant.store.format.Group;
-import dev.decant.store.format.Holder;
-import java.util.ArrayList;
-import java.util.TreeSet;
-import java.util.Set;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.Voucher;
 import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.ReplicaSnapshot;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -40,7 +39,7 @@ final class DoubtedRows {
     private final TransferCalls.Carry carry;
     private final Shard keeper;
     private final Set<String> silentSites = new TreeSet<>();
- private @Nullable CompletableFuture<LateRows.Judge> lists;
+    private @Nullable CompletableFuture<LateRows.Judge> lists;
     private @Nullable CompletableFuture<Predicate<Glance>> inDoubt;
 
     DoubtedRows(Workbench bench, ReplicaSnapshot snapshot, TransferCalls.Carry carry, Shard keeper) {
@@ -81,20 +80,30 @@ final class DoubtedRows {
                 .ofFilled(bench.siteOf(carry), keeper)
                 .thenApply(
                         quorum -> quorum.stream().map(it -> it.body().whole()).reduce(Lineage.NONE, Lineage::raise))
-                .thenCompose(mark -> new HeardCopies(bench.catalog()).of(from).thenCombine(
+                .thenCompose(mark -> new HeardCopies(bench.catalog())
+                        .of(from)
+                        .thenCombine(
                                 ofPurges(from),
                                 (heard, purged) -> Stream.concat(heard.stream(), purged.stream())
                                         .map(it -> it.beside(mark, shared))
                                         .reduce(mark.of(from.storage(), shared), LogVector::raise))
-                        .thenCombine(new EarlierHearings(bench, new LateRows(bench, snapshot, carry)).of(from, mark, shared), LogVector::raise)
- .thenCompose(vouched -> new ReopenedTables(bench.catalog()).has(carry.sieve().orElseThrow().table())
-  .thenCompose(wasReopened -> bench.work(Optional.of(carry.priority()), () -> beyond(mark, vouched, shared, wasReopened))))); }
+                        .thenCombine(
+                                new EarlierHearings(bench, new LateRows(bench, snapshot, carry)).of(from, mark, shared),
+                                LogVector::raise)
+                        .thenCompose(vouched -> new ReopenedTables(bench.catalog())
+                                .has(carry.sieve().orElseThrow().table())
+                                .thenCompose(wasReopened -> bench.work(
+                                        Optional.of(carry.priority()),
+                                        () -> beyond(mark, vouched, shared, wasReopened)))));
+    }
 
     /** What a fill brought is in no log, so all is in doubt if the table has lost that fill. A reopened storage keeps its id, so only positions show that, and the pieces of a fill that never ended have none. */
- private Predicate<Glance> beyond(Lineage mark, LogVector vouched, HashRange shared, boolean wasReopened) {
-   boolean wasFilled = !snapshot.shard(carry.from()).table().isEmpty();
+    private Predicate<Glance> beyond(Lineage mark, LogVector vouched, HashRange shared, boolean wasReopened) {
+        boolean wasFilled = !snapshot.shard(carry.from()).table().isEmpty();
         return snapshot.originBeyond(carry.from(), vouched)
-                        .filter(origin -> wasReopened ? wasFilled && mark.covers(origin.within(shared)) : mark.descendsAs(origin.within(shared)))
+                        .filter(origin -> wasReopened
+                                ? wasFilled && mark.covers(origin.within(shared))
+                                : mark.descendsAs(origin.within(shared)))
                         .isPresent()
                 ? NewKeys.of(
                         snapshot,
@@ -106,7 +115,9 @@ final class DoubtedRows {
     }
 
     private CompletableFuture<List<Voucher>> ofPurges(Shard shard) {
-        return bench.quorums().groups().group(shard.group())
+        return bench.quorums()
+                .groups()
+                .group(shard.group())
                 .thenCompose(group -> Async.map(group.sites(), site -> ofPurgesIn(site, group, shard)))
                 .thenApply(all -> all.stream().flatMap(List::stream).toList());
     }
@@ -115,21 +126,28 @@ final class DoubtedRows {
     private CompletableFuture<List<Voucher>> ofPurgesIn(String site, Group group, Shard shard) {
         List<Holder> holders = group.candidatesIn(site);
         List<ShardRecord> heard = new ArrayList<>();
-        return Async.map(holders, holder -> Async.bestEffort(bench.marks().of(holder, shard).thenAccept(it -> heard.add(it.body().shard()))))
-            .thenApply(asked -> {
-                if (heard.size() < Math.min(holders.size(), group.quorum()) && (site.equals(bench.site()) || bench.run().roster().otherSites().contains(site))) {
-                    silentSites.add(site);
-                    bench.quorums().groups().doubt(group.id());
-                }
-                return heard.stream().flatMap(it -> it.voucher().stream()).toList();
-            });
+        return Async.map(
+                        holders,
+                        holder -> Async.bestEffort(bench.marks()
+                                .of(holder, shard)
+                                .thenAccept(it -> heard.add(it.body().shard()))))
+                .thenApply(asked -> {
+                    if (heard.size() < Math.min(holders.size(), group.quorum())
+                            && (site.equals(bench.site())
+                                    || bench.run().roster().otherSites().contains(site))) {
+                        silentSites.add(site);
+                        bench.quorums().groups().doubt(group.id());
+                    }
+                    return heard.stream().flatMap(it -> it.voucher().stream()).toList();
+                });
     }
 
     private CompletableFuture<Void> save(List<Row> rows) {
         String storage = carry.from().storage();
- if (!rows.isEmpty() && !silentSites.isEmpty()) {
-   throw new Unavailable("the replicas in %s to say whether rows of storage %s have been in the table".formatted(String.join(", ", silentSites), storage));
- }
+        if (!rows.isEmpty() && !silentSites.isEmpty()) {
+            throw new Unavailable("the replicas in %s to say whether rows of storage %s have been in the table"
+                    .formatted(String.join(", ", silentSites), storage));
+        }
         return rows.isEmpty()
                 ? Async.done()
                 : Async.forEach(rows, 1, row -> {

@@ -1,13 +1,13 @@
 package dev.decant.store.transfer;
-import dev.decant.store.format.ShardState;
-import dev.decant.store.format.LogVector;
-import dev.decant.protocol.port.MetadataStore;
 
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Voucher;
 import java.util.HexFormat;
@@ -18,10 +18,8 @@ import java.util.concurrent.CompletableFuture;
 public record HeardCopies(MetadataStore metadata) {
     CompletableFuture<Void> record(Shard shard, Voucher voucher) {
         byte[] value = Tagged.encode(voucher);
-        return metadata
-                .write(
-                        partitionOf(shard),
-                        List.of(new MetadataRow(HexFormat.of().toHexDigits(Key.digest(value)), 1, value)));
+        return metadata.write(
+                partitionOf(shard), List.of(new MetadataRow(HexFormat.of().toHexDigits(Key.digest(value)), 1, value)));
     }
 
     CompletableFuture<List<Voucher>> of(Shard shard) {
@@ -35,8 +33,10 @@ public record HeardCopies(MetadataStore metadata) {
     public CompletableFuture<Boolean> vouchFor(MarkReader.Mark heard) {
         LogVector logged = heard.shard().loggedUpTo(heard.vector());
         return heard.vector().isEmpty() || heard.shard().state() == ShardState.PURGED
-            ? CompletableFuture.completedFuture(true)
-            : of(heard.shard().shard()).thenApply(all -> !logged.isEmpty() && all.stream().anyMatch(it -> it.upTo().covers(logged)));
+                ? CompletableFuture.completedFuture(true)
+                : of(heard.shard().shard())
+                        .thenApply(all -> !logged.isEmpty()
+                                && all.stream().anyMatch(it -> it.upTo().covers(logged)));
     }
 
     private static MetadataPartition partitionOf(Shard shard) {

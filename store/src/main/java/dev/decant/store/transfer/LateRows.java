@@ -56,16 +56,19 @@ final class LateRows {
 
     /** By the lists alone, so that a row which it does not spare is known to have been deleted. */
     CompletableFuture<Judge> judgeByLists() {
-        return sinceThisCopy().thenApply(since -> since.stream()
+        return sinceThisCopy()
+                .thenApply(since -> since.stream()
                         .filter(CollectionNotes.Note::hasList)
                         .<Judge>map(it -> notes.listOf(it)::unlisted)
                         .reduce(keeping(row -> true), LateRows::both));
     }
 
     /** The collections that may have dropped markers of its rows. */
- CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy() { return notes.read().thenCompose(this::sinceThisCopy); }
+    CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy() {
+        return notes.read().thenCompose(this::sinceThisCopy);
+    }
 
- private CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy(List<CollectionNotes.Note> all) {
+    private CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy(List<CollectionNotes.Note> all) {
         Set<Long> floors = floorsInEffect(floor, all);
         String copy = carry.from().storage();
         return new OrphanCopies(bench.catalog())

@@ -1,5 +1,4 @@
 package dev.decant.store.transfer;
-import dev.decant.store.call.ReplicaCalls;
 
 import dev.decant.protocol.documents.LostWrites;
 import dev.decant.protocol.port.Event;
@@ -8,6 +7,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
@@ -57,7 +57,7 @@ final class Salvage {
     private final List<ShardRecord> borrowed = new ArrayList<>();
     private boolean hasLooked;
     private boolean isReplaced;
- private boolean mustStayEmpty;
+    private boolean mustStayEmpty;
 
     private static final class Folder {
         final RemainsSnapshot rows;
@@ -96,10 +96,20 @@ final class Salvage {
 
     /** A replica whose disk is full hears of no shard, and cannot vote, until a folder has made room. */
     private CompletableFuture<Void> borrowShardsIfFull() {
-        return folders.isEmpty() || !borrowed.isEmpty() || isReplaced || run.voice().voting() || run.hasRoom() || Revival.in(run.self().id().group()) != Revival.ALL
-            ? Async.done()
-            : bench.quorums().askAll(run.self().id().group(), bench.site(), ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of()))
-                .thenCompose(quorum -> borrowShardsOf(quorum.get(0).from()));
+        return folders.isEmpty()
+                        || !borrowed.isEmpty()
+                        || isReplaced
+                        || run.voice().voting()
+                        || run.hasRoom()
+                        || Revival.in(run.self().id().group()) != Revival.ALL
+                ? Async.done()
+                : bench.quorums()
+                        .askAll(
+                                run.self().id().group(),
+                                bench.site(),
+                                ReplicaCalls.MARKS,
+                                new ReplicaCalls.AskMarks(List.of()))
+                        .thenCompose(quorum -> borrowShardsOf(quorum.get(0).from()));
     }
 
     private CompletableFuture<Void> borrowShardsOf(Holder voter) {
@@ -115,13 +125,15 @@ final class Salvage {
                                         new TransferCalls.AskInventory(
                                                 0,
                                                 LogVector.EMPTY,
-                                                listed.stream().map(ShardRecord::shard)
+                                                listed.stream()
+                                                        .map(ShardRecord::shard)
                                                         .reduce((earlier, later) -> later)),
                                         bench.limits().callTimeout())
                                 .thenAccept(page -> {
                                     page.body().shards().forEach(it -> listed.add(ShardRecord.unknown(it.shard())));
                                     hasMore[0] = page.body().hasMore();
-                                })).thenRun(() -> borrowed.addAll(listed));
+                                }))
+                .thenRun(() -> borrowed.addAll(listed));
     }
 
     /** The replica will never vote, and so never knows more than it does now. */
@@ -163,7 +175,8 @@ final class Salvage {
             return Async.done();
         }
         return hasLooked
-                ? borrowShardsIfFull().thenCompose(known -> Async.forEach(List.copyOf(folders), 1, this::carryOrRest))
+                ? borrowShardsIfFull()
+                        .thenCompose(known -> Async.forEach(List.copyOf(folders), 1, this::carryOrRest))
                         .thenCompose(carried -> Async.forEach(List.copyOf(kept), 1, this::forgetIfGone))
                 : run.remains().thenAccept(all -> {
                     all.forEach(it -> folders.add(new Folder(it)));
@@ -190,7 +203,8 @@ final class Salvage {
     private CompletableFuture<Void> carryFrom(Folder from) {
         // The folder may have lost a shard's name and kept its rows. A replica that votes has its neighbours' records.
         boolean knowsAllShards = run.voice().voting() || isReplaced || !borrowed.isEmpty();
-        List<Shard> known = from.rows.shardsAmong(Stream.concat(run.shards(any -> true).stream(), borrowed.stream()).toList());
+        List<Shard> known = from.rows.shardsAmong(Stream.concat(run.shards(any -> true).stream(), borrowed.stream())
+                .toList());
         return Async.forEach(
                         known.stream()
                                 .filter(it -> !from.done.contains(it) && !from.unclaimed.contains(it))
@@ -204,7 +218,10 @@ final class Salvage {
                             return failure == null && isDone && from.done.add(shard);
                         }))
                 .thenCompose(tried -> from.done.containsAll(known)
-                                && (knowsAllShards || (!run.hasRoom() && Group.isCatalog(run.self().id().group())))
+                                && (knowsAllShards
+                                        || (!run.hasRoom()
+                                                && Group.isCatalog(
+                                                        run.self().id().group())))
                                 && run.isOpen()
                         ? deleteOrKeep(from, known)
                         : Async.done());
@@ -213,7 +230,10 @@ final class Salvage {
     private CompletableFuture<Boolean> carry(Folder from, Shard shard) {
         boolean hasNoJoinAhead = run.voice().voting() || isReplaced;
         return switch (Revival.in(shard.group())) {
-            case ALL -> carryAll(from, shard).exceptionallyCompose(failure -> sealLikeTheQuorum(shard).thenCompose(looked -> CompletableFuture.failedFuture(failure)));
+            case ALL ->
+                carryAll(from, shard)
+                        .exceptionallyCompose(failure -> sealLikeTheQuorum(shard)
+                                .thenCompose(looked -> CompletableFuture.failedFuture(failure)));
             case UNHEARD -> hasNoJoinAhead ? carryUnheard(from, shard) : CompletableFuture.completedFuture(false);
             case FOR_A_JOIN -> CompletableFuture.completedFuture(hasNoJoinAhead);
             case NONE -> CompletableFuture.completedFuture(true);
@@ -222,9 +242,15 @@ final class Salvage {
 
     /** The seal would come by the log, but only after rows for which there is no room. */
     private CompletableFuture<Void> sealLikeTheQuorum(Shard shard) {
-        return mustStayEmpty || run.hasRoom() || run.shard(shard).state().isSealed() ? Async.done()
-            : bench.quorums().askAll(shard.group(), bench.site(), it -> bench.marks().of(it, shard))
-              .thenCompose(quorum -> quorum.stream().anyMatch(it -> it.body().shard().state().isSealed()) ? run.seal(shard) : Async.done());
+        return mustStayEmpty || run.hasRoom() || run.shard(shard).state().isSealed()
+                ? Async.done()
+                : bench.quorums()
+                        .askAll(shard.group(), bench.site(), it -> bench.marks().of(it, shard))
+                        .thenCompose(quorum -> quorum.stream()
+                                        .anyMatch(
+                                                it -> it.body().shard().state().isSealed())
+                                ? run.seal(shard)
+                                : Async.done());
     }
 
     private CompletableFuture<Boolean> carryAll(Folder from, Shard shard) {
