@@ -10,6 +10,8 @@
 
 `a-keeper-loses-what-an-earlier-release-heard` checks that a last copy is still saved. Both forge the rows: no earlier release was run. That the second cause was 2964's is inferred.
 
+Two older stories changed. In `a-replica-that-was-sealed-unfilled…` the last copy is now served, and not only saved. `an-erasure-waits-for-doubted-documents` loses its vouchers, where it had silenced them.
+
 **What no fix can close.** A disk is put back after an erasure, and all who could vouch have lost their disks, or had purged under an earlier release. The argument of 2801 holds for that, and `OldDisksTest` is expected to fail. That test had shown nothing, as its write never reached the old copy. It does now.
 
 **Cost.** One more read for each hearing, and a list if a collection follows a cancel closely. With over a million markers it waits for that purge instead. A purge with rows in doubt waits out a cut.

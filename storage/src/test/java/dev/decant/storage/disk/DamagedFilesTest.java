@@ -424,6 +424,7 @@ class DamagedFilesTest {
         shutDown();
         Machine.copy(folder.resolve("old"), machine.replica());
         disk = machine.open();
+        assertThat(disk.isRefuted()).isTrue();
         disk.vouch(Rows.bytes("votes"));
         write("z", 1);
         await(disk.close());

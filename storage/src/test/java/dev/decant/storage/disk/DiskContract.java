@@ -136,6 +136,7 @@ abstract class DiskContract {
         restart(true);
         Disk rebooted = open();
         assertThat(rebooted.proof()).isEmpty();
+        assertThat(rebooted.isRefuted()).isFalse();
         assertThat(rows(rebooted)).hasSize(401);
     }
 

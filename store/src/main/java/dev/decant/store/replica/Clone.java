@@ -34,12 +34,17 @@ final class Clone {
 
     private static final int FILES_AT_ONCE = 2;
 
+    /** What the heap takes for an entry, beside its bytes. */
+    private static final int ENTRY_BYTES = 72;
+
     /** So many timeouts last about as long as the source keeps its snapshot. */
     private static final int TRIES_AT_A_PAGE = 10;
 
     private final ReplicaContext context;
     private final GuardedDisk disk;
     private final Queue<CompletableFuture<Void>> storing = new ArrayDeque<>();
+    private final RowRoom.Tenant room;
+    private RowRoom.Share ofRows;
     private List<Disk.Entry> rows = new ArrayList<>();
     private Optional<PeerCalls.CloneCursor> next = Optional.empty();
     private long gatheredBytes;
@@ -51,6 +56,8 @@ final class Clone {
     Clone(ReplicaContext context, GuardedDisk disk) {
         this.context = context;
         this.disk = disk;
+        this.room = context.room().new Tenant(false);
+        this.ofRows = room.shareForClone();
     }
 
     long copiedBytes() {
@@ -120,7 +127,10 @@ final class Clone {
                         () -> nextPage(source, TRIES_AT_A_PAGE).thenCompose(it -> take(it.body()))))
                 .thenCompose(read -> Futures.all(storing))
                 .thenCompose(stored -> disk.write(new DiskBatch().delete(Disk.Column.STATE, Layout.halfClonedKey())))
-                .whenComplete((done, failure) -> hasEnded = true);
+                .whenComplete((done, failure) -> {
+                    hasEnded = true;
+                    room.leave();
+                });
     }
 
     private CompletableFuture<Answer<PeerCalls.ClonePage>> nextPage(Holder source, int tries) {
@@ -148,6 +158,7 @@ final class Clone {
                 .mapToLong(it -> (long) it.key().length + it.value().length)
                 .sum();
         copiedBytes += bytes;
+        boolean hasRoom = true;
         if (COLUMNS.get(column) != Disk.Column.ROWS) {
             DiskBatch batch = new DiskBatch();
             page.pairs().forEach(it -> batch.put(COLUMNS.get(column), it.key(), asOwn(COLUMNS.get(column), it)));
@@ -155,13 +166,30 @@ final class Clone {
         } else {
             page.pairs().forEach(it -> rows.add(new Disk.Entry(it.key(), it.value())));
             gatheredBytes += bytes;
-            if (!rows.isEmpty() && (isLast || gatheredBytes >= context.limits().gatheredBytes())) {
-                storing.add(ingest(rows));
-                rows = new ArrayList<>();
-                gatheredBytes = 0;
+            // It never waits for another clone's room, as its source would give up the snapshot.
+            hasRoom = ofRows.growTo(gatheredBytes + (long) ENTRY_BYTES * rows.size());
+            if (!rows.isEmpty()
+                    && (isLast || !hasRoom || gatheredBytes >= context.limits().gatheredBytes())) {
+                storeRows(hasRoom || gatheredBytes >= context.limits().gatheredBytes() / 4);
             }
         }
-        return Async.repeatWhile(() -> storing.size() > (isLast ? 0 : FILES_AT_ONCE), storing::remove);
+        int mostUnderWay = isLast || !hasRoom ? 0 : FILES_AT_ONCE;
+        return Async.repeatWhile(() -> storing.size() > mostUnderWay, storing::remove);
+    }
+
+    /** @param asFile or else through the write buffer, so that a lack of room does not make a file of each page */
+    private void storeRows(boolean asFile) {
+        RowRoom.Share share = ofRows;
+        storing.add((asFile ? ingest(rows) : write(rows)).whenComplete((stored, failure) -> share.close()));
+        ofRows = room.shareForClone();
+        rows = new ArrayList<>();
+        gatheredBytes = 0;
+    }
+
+    private CompletableFuture<Void> write(List<Disk.Entry> entries) {
+        DiskBatch batch = new DiskBatch();
+        entries.forEach(it -> batch.put(Disk.Column.ROWS, it.key(), it.value()));
+        return disk.write(batch);
     }
 
     private CompletableFuture<Void> ingest(List<Disk.Entry> entries) {

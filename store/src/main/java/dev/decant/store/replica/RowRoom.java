@@ -24,6 +24,8 @@ public final class RowRoom {
         WAIT,
         /** A fill's rows, until they are stored. Their calls have long been answered with a ticket. */
         LOAD,
+        /** A clone's rows, until their file is stored. */
+        CLONE,
         /** A carry's page of keys and its page of rows, until the keeper has them. */
         CARRY,
         /** The same, if a lag between sites may hold them up. */
@@ -58,6 +60,11 @@ public final class RowRoom {
         /** The same, for the rows of fills at that pace. */
         Share shareForLoads(Optional<WorkPriority> pace) {
             return share(new Use(WriteQueue.Kind.FILL, Purpose.LOAD, isOfCatalog, pace), limits.waitingPieceBytes());
+        }
+
+        Share shareForClone() {
+            return share(
+                    new Use(WriteQueue.Kind.FILL, Purpose.CLONE, false, Optional.empty()), limits.waitingPieceBytes());
         }
 
         Share shareForCarry(WorkPriority pace, boolean isFar) {
