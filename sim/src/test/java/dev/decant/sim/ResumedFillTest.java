@@ -12,6 +12,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,43 @@ class ResumedFillTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aMoverThatTakesOverHasNoRowReadAgain(int readingsBeforeTheCrash) {
+        expectTwoReadingsDespite(() -> {
+            assertThat(world.runUntil(() -> scanned >= readingsBeforeTheCrash * KEYS.size(), Duration.ofMinutes(1)))
+                    .isTrue();
+            restartMover();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "verify"})
+    void aChunkThatIsStillUnderWayIsNotReadForASecondMover(String call) {
+        expectTwoReadingsDespite(() -> {
+            List<String> calls = new ArrayList<>();
+            world.nodes().network().intercept(request -> {
+                calls.add(request.call().kind().name());
+                if (request.call().kind().name().equals(call)) {
+                    request.holdAnswer(world.backend()::park);
+                }
+                return false;
+            });
+            assertThat(world.runUntil(() -> calls.contains(call), Duration.ofMinutes(1)))
+                    .isTrue();
+            restartMover();
+            calls.clear();
+            assertThat(world.runUntil(() -> calls.contains("send"), Duration.ofMinutes(1)))
+                    .isTrue();
+            world.runFor(Duration.ofMillis(100));
+            world.nodes().network().intercept(request -> false);
+            world.backend().releaseParked();
+        });
+    }
+
+    private void restartMover() {
+        deployment.movers().get(0).machine().crash();
+        deployment.movers().get(0).recover();
+    }
+
+    private void expectTwoReadingsDespite(Runnable fault) {
         ask(server -> server.tables().create("t", "hot", 2, Optional.empty(), "test"));
         world.runFor(Duration.ofSeconds(5));
         ask(server -> Async.map(KEYS, key -> server.documents().put(TABLE, key, "{}".getBytes(UTF_8))));
@@ -44,10 +82,7 @@ class ResumedFillTest {
                 .onScanned(
                         (storage, site) -> scanned += storage.equals(move.from().id()) ? 1 : 0);
 
-        assertThat(world.runUntil(() -> scanned >= readingsBeforeTheCrash * KEYS.size(), Duration.ofMinutes(1)))
-                .isTrue();
-        deployment.movers().get(0).machine().crash();
-        deployment.movers().get(0).recover();
+        fault.run();
         world.runFor(Duration.ofMinutes(1));
 
         assertThat(ask(server -> server.moves().status("t", move.order().moveId()))
