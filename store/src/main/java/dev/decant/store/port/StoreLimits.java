@@ -76,6 +76,11 @@ public interface StoreLimits {
         return 32;
     }
 
+    /** In one page of a replica's inventory. */
+    default int inventoryShards() {
+        return 4096;
+    }
+
     /** The entries of the log that a carry takes at a time. */
     default int carriedKeys() {
         return 4096;

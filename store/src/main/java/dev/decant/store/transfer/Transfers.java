@@ -37,7 +37,6 @@ import java.util.function.Function;
 /** Answers the calls of moves, on one node. */
 public final class Transfers implements ShardCopier {
     private static final int COPIES_AT_ONCE = 16;
-    private static final int SHARDS_PER_PAGE = 4096;
 
     private final NodePorts ports;
     private final StoreLimits limits;
@@ -188,7 +187,7 @@ public final class Transfers implements ShardCopier {
         handlers.on(call, (site, request) -> CompletableFuture.completedFuture(atOnce.apply(request)));
     }
 
-    private static Inventory inventory(LocalReplica run, Set<Shard> unclaimed, AskInventory ask) {
+    private Inventory inventory(LocalReplica run, Set<Shard> unclaimed, AskInventory ask) {
         boolean isSameRun = ask.run() == run.voice().run();
         List<Held> held = run
                 .shards(it -> (it.state() != ShardState.PURGED || unclaimed.contains(it.shard()))
@@ -196,10 +195,10 @@ public final class Transfers implements ShardCopier {
                                 || it.shard().compareTo(ask.after().get()) > 0)
                         && (!isSameRun || it.state().isSealed() || !ask.since().covers(run.lastLogged(it.shard()))))
                 .stream()
-                .limit(SHARDS_PER_PAGE)
+                .limit(limits.inventoryShards())
                 .map(it -> Held.of(it, run.lastLogged(it.shard())))
                 .toList();
-        return new Inventory(run.vector(), held, held.size() == SHARDS_PER_PAGE);
+        return new Inventory(run.vector(), held, held.size() == limits.inventoryShards());
     }
 
     private Usage usageOf(List<Long> groups) {
