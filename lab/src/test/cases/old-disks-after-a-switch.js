@@ -5,7 +5,7 @@
 const {fs, execFileSync, of, east, sleep, decant, must, range, call, until, table, batch, write, kill, start, reboot, starting, promise, probe} = require('./lib');
 
 probe('old-disks-after-a-switch', async () => {
-  const [node] = of('storage', undefined, 'cold'), [mover] = of('mover');
+  const [node] = of('storage', undefined, 'cold'), [old] = of('storage', undefined, 'hot'), [mover] = of('mover');
   const path = await table('moved'), keys = range(20).map(i => `k${i}`);
   const statuses = async () => (await batch(east, path, 'get', keys)).json.results.map(it => it.status);
   const areRead = async () => {
@@ -34,10 +34,13 @@ probe('old-disks-after-a-switch', async () => {
   fs.renameSync(`${node.dataDir}.old`, node.dataDir);
   reboot(node);
   await start(node);
+  await kill(old);
   for (const _ of range(10)) {
     must(!await areRead(), 'the old disk has the documents');
     await sleep(0.5);
   }
+  await start(old);
+  await until(180, 'the documents are not read from the retained copy', areRead);
   decant(...starting(mover));
   await until(180, 'the documents did not come back', areRead);
 });

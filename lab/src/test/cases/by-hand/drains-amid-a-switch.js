@@ -1,6 +1,5 @@
 // Promise: no drain fails a client's request. Two nodes are drained while a dead server holds a switch's handshake up. CONTROL=1: no promotion.
 // cluster: --sites 1 --nodes 5 --servers 2 --movers 1 --shared-ring --node-heap 256 --frugal
-// expected to fail
 'use strict';
 const {of, east, sleep, say, must, range, call, until, table, write, kill, promise, probe} = require('../lib');
 probe('drains-amid-a-switch', async () => {

@@ -11,6 +11,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.row.Key;
@@ -18,6 +19,7 @@ import dev.decant.sim.nodes.Member;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.store.Call;
+import dev.decant.sim.store.CallOutcome;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
@@ -33,7 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What a cluster keeps for good, though its data stays the same. Each is expected to fail. */
+/** What a cluster keeps for good, though its data stays the same. */
 class GrowthTest {
     private static final int TIMES = 8;
     private static final TableRef TABLE = TableRef.named("t");
@@ -86,6 +88,28 @@ class GrowthTest {
                 .count();
 
         assumeTrue(purged < TIMES, "expected to fail: only its record keeps a purged shard from taking late rows");
+    }
+
+    @Test
+    void aCancelledCollectionLeavesNoProofs() {
+        world.backend()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(refused -> call.steps().stream()
+                                .anyMatch(it -> it.order().collects() && it.step() == Step.MIRRORING)));
+        Order.Terms collecting = new Order.Terms(Duration.ZERO, false, 0, "", Optional.of(ofSeconds(1)));
+        MoveRequest request = new MoveRequest(Optional.of("cold"), Optional.empty(), collecting, Optional.empty());
+        var move =
+                world.await(deployment.servers().get(0).ask(role -> role.moves().start(TABLE, request, "test")));
+        MetadataPartition proofs =
+                MetadataPartition.inGroup("marked", move.from().id());
+        world.runFor(ofSeconds(30));
+        assertThat(world.await(world.nodes().clientIn(0).metadata().read(proofs, "", 10)))
+                .isNotEmpty();
+
+        ask(role -> role.moves().cancel("t", move.order().moveId(), true, "test"));
+        world.runFor(ofMinutes(1));
+        assertThat(world.await(world.nodes().clientIn(0).metadata().read(proofs, "", 10)))
+                .isEmpty();
     }
 
     @Test

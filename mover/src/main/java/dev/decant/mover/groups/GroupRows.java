@@ -31,7 +31,9 @@ public record GroupRows(QuorumRows rows, Replicas replicas, Map<Owed, RowStore> 
             proving.remove(proving.keySet().iterator().next());
         }
         return proving.computeIfAbsent(
-                owed, first -> new GroupRows(rows.checkedBy(new ProvenReads(replicas, owed)), replicas, proving));
+                owed,
+                first -> new SwitchedRows(
+                        this, new GroupRows(rows.checkedBy(new ProvenReads(replicas, owed)), replicas, proving), owed));
     }
 
     @Override

@@ -146,6 +146,12 @@ record MarkedCopies(Replicas replicas) {
                 .erase(partitionOf(copy.id()), prefix, prefix + last + "~", Integer.MAX_VALUE);
     }
 
+    /** Of one collection, which has dropped no marker of a live copy. */
+    CompletableFuture<Void> callOff(Storage copy, Storage collection) {
+        String prefix = replicas.site() + " " + collection.id() + " ";
+        return replicas.store().metadata().erase(partitionOf(copy.id()), prefix, prefix + "~", Integer.MAX_VALUE);
+    }
+
     private CompletableFuture<Void> write(ShardProof proof) {
         return replicas.store().metadata().write(partitionOf(proof.shard().storage()), List.of(proof.toRow()));
     }

@@ -80,10 +80,13 @@ final class ProvenReads implements QuorumCheck {
             }
             return Async.map(proofs, it -> it.allowsReads(replicas)).thenAccept(areMet -> {
                 if (areMet.contains(false)) {
-                    throw new Unavailable("storage " + shard.storage() + " has lost rows with the disks of group "
-                            + Group.nameOf(shard.group())
-                            + ", and waits for a mover to bring them from the table's other copy."
-                            + " If they are collected deletions, movers log shard-lost");
+                    throw new Unavailable(
+                            Unavailable.Reason.UNPROVEN,
+                            "storage " + shard.storage() + " has lost rows with the disks of group "
+                                    + Group.nameOf(shard.group())
+                                    + ", and waits for a mover to bring them from the table's other copy."
+                                    + " If they are collected deletions, movers log shard-lost",
+                            null);
                 }
                 known.computeIfPresent(
                         shard,

@@ -95,9 +95,15 @@ public final class Switches {
                 .thenCompose(renewed -> new MarkedCopies(replicas).requireMarkers(table, incarnation));
     }
 
-    /** Between a promotion's handshake and its confirmation, which tells operators that the site can do without the old copy. */
+    /**
+     * Between a promotion's handshake and its confirmation, which tells operators that the site can do without the old copy. A
+     * deletion or a rollback that has overtaken it does not wait for the storage that it leaves.
+     */
     CompletableFuture<Void> close(String table, TableIncarnation incarnation) {
-        return incarnation.isDeleted() ? Async.done() : renew(table, incarnation, true);
+        boolean goesBack = incarnation.owedIn(replicas.site()).stream()
+                .flatMap(it -> it.former().stream())
+                .anyMatch(it -> incarnation.top().order().targets(it.storage()));
+        return incarnation.isDeleted() || goesBack ? Async.done() : renew(table, incarnation, true);
     }
 
     private CompletableFuture<Void> renew(String table, TableIncarnation incarnation, boolean haveAllSwitched) {
@@ -131,7 +137,13 @@ public final class Switches {
                 .thenCompose(unmet -> unmet.isEmpty()
                         ? CompletableFuture.completedFuture(unmet)
                         : termsOf(storage, rank)
-                                .thenCompose(before -> carryAgain(table, incarnation, storage)
+                                .thenCompose(before -> carryAgain(
+                                                table,
+                                                incarnation,
+                                                storage,
+                                                incarnation
+                                                        .owedIn(replicas.site())
+                                                        .orElseThrow())
                                         .thenCompose(carried -> replaceIfMet(
                                                 storage, unmet, proof -> requireNonNull(before.get(proof.shard()))))))
                 .thenAccept(unmet -> {
@@ -160,22 +172,54 @@ public final class Switches {
                 .thenApply(written -> unmet);
     }
 
-    private CompletableFuture<Void> carryAgain(String table, TableIncarnation incarnation, Storage storage) {
+    /** A source that meets its own proofs has all that the copies before it had, whose rings may be switched off by now. */
+    private CompletableFuture<Void> carryAgain(String table, TableIncarnation incarnation, Storage storage, Owed owed) {
         return Async.forEach(
-                incarnation.formerPrimariesIn(replicas.site()),
+                owed.sources(),
                 1,
-                former -> copies.carryFromQuorumOf(table, incarnation, former, storage));
+                former -> isMet(former.storage(), owed.by(former))
+                        .thenCompose(wasMet -> copies.carryFromQuorumOf(table, incarnation, former.storage(), storage)
+                                .thenCompose(carried -> isMet(former.storage(), owed.by(former)))
+                                .thenCompose(isMet -> wasMet && isMet
+                                        ? Async.done()
+                                        : carryAgain(table, incarnation, storage, owed.by(former)))));
+    }
+
+    /** Not by a copy that has lost its shards, or its sites. */
+    private CompletableFuture<Boolean> isMet(Storage storage, Owed owed) {
+        if (owed.switchRank().isEmpty() || owed.former().isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        List<ShardProof> met = new ArrayList<>();
+        return Async.bestEffort(proofs.read(owed)
+                        .thenCompose(all -> Async.forEach(
+                                all,
+                                Copies.SHARDS_AT_ONCE,
+                                it -> it.isMet(replicas).thenApply(isMet -> isMet && met.add(it)))))
+                .thenApply(asked -> met.size() == storage.runs().size());
     }
 
     /** For copies that are purged, or that no other is left beside. Servers may go by older views for long. */
     CompletableFuture<Void> end(TableIncarnation incarnation, List<Storage> storages) {
         OrderRank rank = incarnation.top().rank();
+        MarkedCopies marked = new MarkedCopies(replicas);
+        List<Storage> calledOff = incarnation.orders().stream()
+                .filter(it -> it.order().collects() && !it.reached(Step.MIRRORING))
+                .flatMap(it -> it.order().target().stream())
+                .filter(storages::contains)
+                .toList();
         return Async.forEach(
-                storages,
-                Copies.SHARDS_AT_ONCE,
-                it -> CompletableFuture.allOf(
-                        proofs.erase(it, rank),
-                        incarnation.markerFloor() == 0 ? Async.done() : new MarkedCopies(replicas).erase(it, rank)));
+                        storages,
+                        Copies.SHARDS_AT_ONCE,
+                        it -> CompletableFuture.allOf(
+                                proofs.erase(it, rank),
+                                incarnation.markerFloor() == 0 ? Async.done() : marked.erase(it, rank)))
+                .thenCompose(erased -> Async.forEach(
+                        calledOff,
+                        1,
+                        collection -> Async.map(
+                                incarnation.everLive(List.of(replicas.site())),
+                                copy -> marked.callOff(copy, collection))));
     }
 
     private CompletableFuture<Map<Shard, ShardProof>> termsOf(Storage storage, OrderRank rank) {

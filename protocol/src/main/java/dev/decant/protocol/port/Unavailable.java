@@ -19,7 +19,9 @@ public sealed class Unavailable extends RuntimeException implements ExpectedFail
         /** The other site answers, and its writes are slow to come. */
         BACKLOG(4, "a backlog of writes"),
         /** A replica has no room for rows. It still serves those that it has. */
-        FULL(5, "its disk is full");
+        FULL(5, "its disk is full"),
+        /** A quorum answers, and cannot show that it has what it {@linkplain Owed owes}. No node says this. */
+        UNPROVEN(6, "has lost rows");
 
         private final int code;
         private final String words;
