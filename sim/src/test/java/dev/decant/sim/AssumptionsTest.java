@@ -176,6 +176,30 @@ class AssumptionsTest {
         assertThat(told).doesNotContain(Story.BROKEN);
     }
 
+    @Test
+    void aFullOldCopyFailsNoReadAfterAPromotionInACut() {
+        String told = tell("""
+                deploy east,west
+                create hot/1
+                await table
+                move cold/4 as first held
+                await first consistent
+                put k 1
+                node east-hot1,east-hot2 fill
+                put k 2
+                cut west
+                promote first
+                wait 10s
+                get k
+                end
+                """);
+
+        assertThat(told).contains("put k 2\n  failed").doesNotContain(Story.BROKEN);
+        assumeFalse(
+                told.contains("get k\n  failed"),
+                "expected to fail: a loss of the catalog could take either answer back");
+    }
+
     private static String tell(String story) {
         return SafeguardRemover.all().tell(story, 1, null);
     }

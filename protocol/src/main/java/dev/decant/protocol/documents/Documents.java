@@ -518,17 +518,11 @@ public final class Documents {
         return new LiveSet(ports, view, waiting);
     }
 
-    /** A switch waits for no lease, so only the catalog can tell that there has been none. It goes by the promotion, which no site forgets. */
     private LiveSet forReads(String table, TableView view) {
         return new LiveSet(
                 ports,
                 sites.isRetiredHere() ? view.owingNothing() : view,
                 waiting,
-                storage -> catalog.load(table)
-                        .thenApply(facts -> facts.current()
-                                .filter(it ->
-                                        it.stillLiveIn(sites.facts().site()).isEmpty())
-                                .flatMap(TableIncarnation::primary)
-                                .equals(Optional.of(storage))));
+                Optional.of(new FullStorages(catalog, sites.facts().site(), table)));
     }
 }

@@ -17,12 +17,12 @@ import dev.decant.protocol.support.Async;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Several storages that act as one. Any of them may be the only one that another server of the site uses. */
@@ -34,24 +34,19 @@ public final class LiveSet {
     private final List<Storage> storages;
     private final long collected;
     private final WaitingRows waiting;
-    private final Function<Storage, CompletableFuture<Boolean>> isUsedByAll;
+    private final Optional<FullStorages> ifFull;
 
     public LiveSet(Ports ports, TableView view, WaitingRows waiting) {
-        this(ports, view, waiting, storage -> CompletableFuture.completedFuture(false));
+        this(ports, view, waiting, Optional.empty());
     }
 
-    /** @param isUsedByAll whether every server of the site still has that storage, by a reading that begins with the call */
-    LiveSet(
-            Ports ports,
-            TableView view,
-            WaitingRows waiting,
-            Function<Storage, CompletableFuture<Boolean>> isUsedByAll) {
+    LiveSet(Ports ports, TableView view, WaitingRows waiting, Optional<FullStorages> ifFull) {
         this.ports = ports;
         this.store = view.owed().map(ports.rows()::owing).orElse(ports.rows());
         this.storages = view.live();
         this.collected = view.markers().collected();
         this.waiting = waiting;
-        this.isUsedByAll = isUsedByAll;
+        this.ifFull = ifFull;
     }
 
     /** Of a table that has never collected its markers. */
@@ -185,39 +180,48 @@ public final class LiveSet {
             }
         }
         List<Row> rows = List.copyOf(newest.values());
-        CompletableFuture<List<Row>> answer = CompletableFuture.completedFuture(rows);
+        Map<Storage, Throwable> full = new LinkedHashMap<>();
         List<CompletableFuture<?>> repairs = new ArrayList<>();
         for (int i = 0; i < found.size() && found.size() > 1 && Safeguard.READ_REPAIR.holds(); i++) {
             List<Row> lacking = withoutCollected(Row.lackingIn(found.get(i), rows), found.get(i));
             if (!lacking.isEmpty()) {
                 ports.events().record(Event.READ_REPAIRED, "", lacking.size() + " rows into " + storages.get(i));
-                CompletableFuture<Void> repair = store.write(storages.get(i), lacking);
-                if (i == 0) {
-                    answer = repair.thenApply(repaired -> rows)
-                            .exceptionallyCompose(failure -> primaryAlone(found.get(0), failure));
-                } else {
-                    repairs.add(repair);
-                }
+                Storage storage = storages.get(i);
+                repairs.add(store.write(storage, lacking).exceptionallyCompose(failure -> {
+                    if (Reason.of(failure) != Reason.FULL || ifFull.isEmpty()) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    full.put(storage, failure);
+                    return Async.done();
+                }));
             }
         }
-        return answer.thenCombine(
-                CompletableFuture.allOf(repairs.toArray(CompletableFuture[]::new)), (all, repaired) -> all);
+        return CompletableFuture.allOf(repairs.toArray(CompletableFuture[]::new))
+                .thenCompose(repaired ->
+                        full.isEmpty() ? CompletableFuture.completedFuture(rows) : beside(full, found.get(0), rows));
     }
 
     /**
-     * While the primary is full, every write fails, and lands on the mirror alone. Until the site switches, all that it acknowledges or
-     * reads is on the primary. So those writes need not have taken effect yet.
+     * While the old storage is full, every write fails, and lands on the new one alone. Before the promotion, all that the site
+     * acknowledges or reads is on the old one, so those writes need not have taken effect yet. After it, they need not get there.
      */
-    private CompletableFuture<List<Row>> primaryAlone(List<Row> rows, Throwable refusal) {
+    private CompletableFuture<List<Row>> beside(Map<Storage, Throwable> full, List<Row> ofPrimary, List<Row> newest) {
+        FullStorages catalog = ifFull.orElseThrow();
         Storage primary = storages.get(0);
-        return (Reason.of(refusal) == Reason.FULL
-                        ? isUsedByAll.apply(primary)
+        List<Storage> rest =
+                storages.stream().filter(it -> !full.containsKey(it)).toList();
+        return (full.size() == 1 && full.containsKey(primary)
+                        ? catalog.isUsedByAll(primary)
                         : CompletableFuture.completedFuture(false))
-                .thenCompose(isEnough -> isEnough
-                        ? CompletableFuture.completedFuture(rows.stream()
+                .thenCompose(isUsedByAll -> isUsedByAll
+                        ? CompletableFuture.completedFuture(ofPrimary.stream()
                                 .map(row -> CorruptRow.check(primary, row))
                                 .toList())
-                        : CompletableFuture.failedFuture(refusal));
+                        : catalog.areEnough(rest)
+                                .thenCompose(areEnough -> areEnough
+                                        ? CompletableFuture.completedFuture(newest)
+                                        : CompletableFuture.failedFuture(
+                                                full.values().iterator().next())));
     }
 
     /** A scan would else bring back every marker that the fill has left out. */
