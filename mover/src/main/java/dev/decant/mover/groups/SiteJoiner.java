@@ -173,6 +173,10 @@ public final class SiteJoiner {
     }
 
     private CompletableFuture<Void> beCounted() {
+        if (!sites.facts().hasReached(settings.site(), SiteFact.Stage.COUNTED)) {
+            // Its place among the sites goes by the retirements that it knows of.
+            requireNoRetirement();
+        }
         return hasLeasePassed
                 ? Async.done()
                 : sites.announce(settings.site(), SiteFact.Stage.COUNTED)

@@ -21,7 +21,7 @@ public record SiteFact(String site, Stage stage, List<String> leaving) {
         FENCED(2),
         /** It has been added to a running cluster, which had retired them before. So it begins behind their fence. */
         ADDED(3),
-        /** It was added, has copied the tables once, and is to be waited for. */
+        /** It was added, has copied the tables once, and is to be waited for. It names those that were retired by then. */
         COUNTED(4),
         /** It was added, and serves. */
         ACTIVE(5);

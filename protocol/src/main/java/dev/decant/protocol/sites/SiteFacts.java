@@ -4,6 +4,7 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.sites.SiteFact.Stage;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -33,13 +34,31 @@ public record SiteFacts(String site, List<String> all, List<SiteFact> facts) {
                 .filter(it -> it.stage().compareTo(Stage.ADDED) >= 0)
                 .map(SiteFact::site)
                 .distinct()
-                .sorted()
+                .sorted(Comparator.comparingInt((String it) -> retiredBefore(it, merged))
+                        .thenComparing(Comparator.naturalOrder()))
                 .toList();
         return new SiteFacts(
                 site,
                 Stream.concat(all.stream().filter(it -> !added.contains(it)), added.stream())
                         .toList(),
                 merged);
+    }
+
+    /**
+     * How many were retired when it was first counted. An added site becomes the first only by a later retirement, so no newer one goes
+     * before it, and takes over its work while it lives.
+     */
+    private static int retiredBefore(String added, List<SiteFact> facts) {
+        return facts.stream()
+                .filter(it -> it.site().equals(added) && it.stage() == Stage.COUNTED)
+                .mapToInt(it -> it.leaving().size())
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
+    /** That a new site has come so far. */
+    SiteFact reaching(String added, Stage stage) {
+        return new SiteFact(added, stage, stage == Stage.ACTIVE ? List.of() : retired());
     }
 
     public boolean hasReached(String other, Stage stage) {

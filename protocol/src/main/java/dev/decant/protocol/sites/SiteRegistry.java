@@ -121,8 +121,7 @@ public final class SiteRegistry {
 
     /** Writes how far a new site has come. Done once every site's catalog has that. */
     public CompletableFuture<Void> announce(String site, SiteFact.Stage stage) {
-        return record(List.of(new SiteFact(site, stage, stage == SiteFact.Stage.ADDED ? known.retired() : List.of())))
-                .thenCompose(written -> settle());
+        return record(List.of(known.reaching(site, stage))).thenCompose(written -> settle());
     }
 
     /** Whether this site has heard that the others go on without it. */

@@ -45,6 +45,25 @@ class SiteFactsTest {
     }
 
     @Test
+    void aNewSiteNeverGoesBeforeTheFirstThatRemains() {
+        SiteFacts facts = added(new SiteFacts("west", List.of("east", "west"), List.of()), "west");
+        facts = facts.with(List.of(facts.agreeTo(List.of("east"))));
+        facts = facts.with(List.of(facts.next().orElseThrow()));
+        assertThat(facts.retired()).containsExactly("east");
+
+        assertThat(added(facts, "north").all()).containsExactly("east", "west", "north");
+    }
+
+    private static SiteFacts added(SiteFacts before, String site) {
+        SiteFacts facts = before;
+        for (Stage stage : List.of(Stage.ADDED, Stage.COUNTED, Stage.ACTIVE)) {
+            facts = facts.with(List.of(facts.reaching(site, stage)));
+            assertThat(facts.all()).endsWith(site);
+        }
+        return facts;
+    }
+
+    @Test
     void anOperatorEndsThemByRetiringTheAwaitedSiteToo() {
         assertThat(IN_A_CIRCLE.awaited()).containsExactly("north");
         SiteFacts agreed = IN_A_CIRCLE.with(List.of(IN_A_CIRCLE.agreeTo(List.of("north"))));
