@@ -143,10 +143,15 @@ final class Handover {
         return rows.stream().mapToLong(Pages::weightOf).sum();
     }
 
-    /** A shard that was never filled here, as in a new site, has logged its whole past. Feeds would report all of that again. */
+    /**
+     * A shard that was never filled here, as in a new site, has logged its whole past. Feeds would report all of that again. And a marker
+     * that the keeper has from its fill would be logged, so that a collection under way would have to keep it.
+     */
     private CompletableFuture<Void> writeLogged(List<Row> rows) {
         boolean wasNeverFilled = snapshot.shard(carry.from()).table().isEmpty();
-        Predicate<Row> isCompared = row -> wasNeverFilled || row.isRootedUpTo(doubtedUpTo);
+        Predicate<Row> isCompared = row -> wasNeverFilled
+                || row.isRootedUpTo(doubtedUpTo)
+                || (row.isMarkerUpTo(Long.MAX_VALUE) && !carry.forQuorum());
         return write(rows.stream().filter(isCompared.negate()).toList())
                 .thenCompose(written ->
                         writeIfLacking(rows.stream().filter(isCompared).toList()));
