@@ -3,8 +3,10 @@ package dev.decant.sim;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
+import dev.decant.mover.nodes.DeadMachines;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
@@ -148,6 +150,23 @@ class MoverWaitsTest {
         world.runFor(ofSeconds(60));
 
         assertThat(move().waitingFor().orElseThrow()).contains("a last carry from the old copy", "ring hot in east");
+    }
+
+    @Test
+    void givingUpInACutAfterALossOfPowerNamesWhatComesFirst() {
+        start(3, "east", "west");
+        world.backend().cutOff(1, true, true);
+        world.nodes().nodesOf("hot", 0).subList(0, 2).forEach(SimulatedNode::die);
+        List<SimulatedNode> catalog = world.nodes().nodesOf("catalog", 0);
+        catalog.forEach(SimulatedNode::cutPower);
+        catalog.forEach(SimulatedNode::recover);
+        world.runFor(ofSeconds(30));
+        DeadMachines machines = new DeadMachines(world.nodes().clientIn(0));
+        assertThatThrownBy(() -> world.await(machines.find())).hasMessageContaining("`decant node go-on` first");
+
+        catalog.forEach(it -> it.machine().accept(it.node()::goOn));
+        world.runFor(ofSeconds(30));
+        assertThat(world.await(machines.find()).nodes()).hasSize(2);
     }
 
     private void start(int nodes, String... sites) {

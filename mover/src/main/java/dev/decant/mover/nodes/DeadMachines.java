@@ -40,9 +40,21 @@ public final class DeadMachines {
         return surveyor.examineCatalog()
                 .thenApply(survey -> findingOf(survey, true))
                 .thenCompose(found -> found.nodes.isEmpty()
-                        ? surveyor.examine(store.access().site(), List.of())
+                        ? withCatalog(surveyor.examine(store.access().site(), List.of()))
                                 .thenApply(survey -> findingOf(survey, false))
                         : CompletableFuture.completedFuture(found));
+    }
+
+    /** No word about this site's machines ends a wait for another site's. */
+    private static <T> CompletableFuture<T> withCatalog(CompletableFuture<T> read) {
+        return read.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                Async.cause(failure) instanceof Unavailable cause
+                        ? new Unavailable(
+                                cause.getMessage()
+                                        + ". If the catalog's nodes wait for another site, as after a loss of power in a cut,"
+                                        + " this needs `decant node go-on` first",
+                                cause)
+                        : failure));
     }
 
     private static Finding findingOf(SiteSurvey survey, boolean isOfCatalog) {
@@ -150,8 +162,7 @@ public final class DeadMachines {
      */
     public CompletableFuture<Void> giveUp(List<NodeRef> dead, List<NodeRef> spares) {
         NodeRegister register = store.nodes();
-        return store.directory()
-                .nodes()
+        return withCatalog(store.directory().nodes())
                 .thenCompose(listed -> register.standings()
                         .thenCompose(standings -> Async.forEach(
                                         spares.stream()
