@@ -27,7 +27,7 @@ public record CollectionBoard(MetadataStore metadata, String target) {
         WIPED("wiped"),
         /** It has seen that all sites have. */
         ERASED("erased"),
-        /** It has found old markers in the table, so this move will never be erased. */
+        /** It has found old markers in the table, or the table back on a copy that has them, so this move will never be erased. */
         KEPT("kept"),
         /** It has seen that only copies from before the move are left, so this move will never be erased. */
         UNDONE("undone");

@@ -207,7 +207,14 @@ public final class Erasures {
                     if (!top.made(target) && !top.isAboveMakerOf(target)) {
                         return Async.done();
                     }
-                    if (left.stream().noneMatch(it -> job.follows(it.id()))) {
+                    boolean areEarlierGone = left.stream().noneMatch(it -> job.follows(it.id()));
+                    if (!areEarlierGone && left.stream().allMatch(it -> job.follows(it.id()))) {
+                        return closeAsUndone(job);
+                    }
+                    if (table.get().hasGoneBackBehind(target)) {
+                        return noteMarkersBack(job).thenCompose(noted -> areEarlierGone ? close(job) : Async.done());
+                    }
+                    if (areEarlierGone) {
                         return erase(
                                 job,
                                 Stream.concat(
@@ -216,8 +223,7 @@ public final class Erasures {
                                         .distinct()
                                         .toList());
                     }
-                    boolean isUndone = left.stream().allMatch(it -> job.follows(it.id()));
-                    return isUndone ? closeAsUndone(job) : Async.done();
+                    return Async.done();
                 });
     }
 
@@ -336,6 +342,14 @@ public final class Erasures {
                     return hasKeptMarkers(job, work, remaining);
                 })
                 .thenApply(hasKept -> hasKept ? Stage.KEPT : Stage.WIPED);
+    }
+
+    /** They can now reach later copies, which this erasure does not cover. The orders that show it will be pruned. */
+    private CompletableFuture<Void> noteMarkersBack(Job job) {
+        CollectionBoard board = boardOf(job);
+        return board.read()
+                .thenCompose(
+                        read -> read.hasEnded() ? Async.done() : board.record(Stage.KEPT, settings.site(), job.floor));
     }
 
     private CompletableFuture<Void> closeAsUndone(Job job) {

@@ -89,34 +89,25 @@ final class StatusReporter {
         if (!move.order().collects() || (!move.superseded() && !move.step().isAtLeast(Step.PROMOTED))) {
             return CompletableFuture.completedFuture(move);
         }
+        boolean hasGoneBack = facts.incarnationOf(move.order().rank())
+                .filter(it -> it.hasGoneBackBehind(move.to()))
+                .isPresent();
         // Before the board, as an erasure that ends leaves the list last.
-        return (move.superseded() ? isUndone(facts, move) : CompletableFuture.completedFuture(false))
-                .thenCompose(isUndone -> new CollectionBoard(
+        return (move.superseded() ? Erasures.isListed(ports, move.to().id()) : CompletableFuture.completedFuture(true))
+                .thenCompose(isListed -> new CollectionBoard(
                                 ports.metadata(), move.to().id())
                         .read()
                         .thenApply(board -> move.with(
-                                move.step() == Step.PURGED || board.isErasing()
+                                (move.step() == Step.PURGED || board.isErasing())
+                                                && !hasGoneBack
+                                                && !board.has(CollectionBoard.Stage.UNDONE)
                                         ? earlierRetention(facts, move).or(() -> board.obstacle(settings.sites()))
                                         : move.waitingFor(),
                                 board.has(CollectionBoard.Stage.ERASED)
                                         ? MoveStatus.Erasure.DONE
-                                        : isUndone || board.hasEnded()
+                                        : hasGoneBack || !isListed || board.hasEnded()
                                                 ? MoveStatus.Erasure.NEVER
                                                 : MoveStatus.Erasure.PENDING)));
-    }
-
-    /** Whether the table is going back to a copy from before the move, or did so earlier, so that no mover attends to its erasure. */
-    private CompletableFuture<Boolean> isUndone(TableFacts facts, MoveStatus move) {
-        boolean goesBack = facts.incarnationOf(move.order().rank()).stream()
-                .flatMap(it -> it.orders().stream())
-                .filter(it -> it.rank().isAbove(move.order().rank()) && it.reached(Step.MIRRORING))
-                .findFirst()
-                .flatMap(it -> it.order().target())
-                .filter(it -> !it.equals(move.to()) && move.order().rank().isAboveMakerOf(it))
-                .isPresent();
-        return goesBack
-                ? CompletableFuture.completedFuture(true)
-                : Erasures.isListed(ports, move.to().id()).thenApply(is -> !is);
     }
 
     private Optional<String> earlierRetention(TableFacts facts, MoveStatus move) {

@@ -110,10 +110,14 @@ final class RetentionChecker {
                 });
     }
 
-    /** Not if a racing order had taken the table elsewhere first, nor once it has gone back there. */
+    /** Not if a racing order had taken the table elsewhere first, nor once it has gone back there by an order that no other has crossed. */
     private boolean isOldCopyOf(Order move, Storage from) {
         return Set.of(from.id()).equals(sweptFrom.get(move.rank()))
                 && promoted.values().stream()
-                        .noneMatch(it -> it.targets(from) && !move.rank().isAbove(it.rank()));
+                        .filter(it -> it.targets(from) && !move.rank().isAbove(it.rank()))
+                        .allMatch(back -> promoted.values().stream()
+                                .anyMatch(it -> it.rank().isAbove(back.rank())
+                                        && !it.targets(from)
+                                        && it.spared().contains(new Order.Spared(from, move.rank()))));
     }
 }
