@@ -9,5 +9,3 @@
 **Cost.** Writes of that time have no mark, like those of earlier releases.
 
 **Test.** `upgrade-by-hand` sends a new server's reservation to an old one, and failed before.
-
-A lead on step 2 was read and not run: a killed upgrade leaves its blocker on the old roster. The old release's retirement reads no roster, so it ends. Old moves wait until the upgrade is run again, which lifts the blocker for them.

@@ -188,6 +188,21 @@ class ExitCodesTest {
     }
 
     @Test
+    void aWaitForANewSiteFailsIfThatIsRetired() throws IOException {
+        Path nodes = Files.writeString(folder.resolve("founding.json"), """
+                {"catalogRing": "r", "placements": [],
+                 "nodes": [{"name": "n", "site": "west", "ring": "r", "rack": "a", "address": "h:1"}]}""");
+        String sites = " {'sites':[{'name':'west','state':'%s'}],'waitingFor':[]}";
+        answers("PUT /v1/sites/west", 202 + sites.formatted("joining"));
+
+        answers("GET /v1/sites", 200 + sites.formatted("retired"));
+        assertThat(decant("site add west --wait --nodes " + nodes).exits(FAILED).err())
+                .contains("is retired");
+        answers("GET /v1/sites", 200 + sites.formatted("active"));
+        decant("site add west --wait --nodes " + nodes).exits(OK);
+    }
+
+    @Test
     void anEmptyPrefixGivesNoTokenForAllTables() {
         answers("POST /v1/tokens", "201 {'id':'i','token':'secret'}");
 

@@ -42,6 +42,21 @@ class LauncherTest {
     }
 
     @Test
+    void aReleaseThatWasUnpackedOverAnotherSaysSo() throws IOException, InterruptedException {
+        Path script = Files.copy(
+                Path.of("src/main/sh/decant"),
+                Files.createDirectories(dir.resolve("bin")).resolve("decant"));
+        Path jars = Files.createDirectories(dir.resolve("lib"));
+        Files.createFile(jars.resolve("decant-cli-0.5.0.jar"));
+        Files.createFile(jars.resolve("decant-cli-0.6.0.jar"));
+
+        Process process = new ProcessBuilder("bash", script.toString(), "--version").start();
+
+        assertThat(new String(process.getErrorStream().readAllBytes(), UTF_8)).contains("two releases");
+        assertThat(process.waitFor()).isOne();
+    }
+
+    @Test
     void aCheckoutRunsNoJarThatAnEarlierVersionHasLeft() throws IOException {
         Path script = Files.copy(Path.of("../decant"), dir.resolve("decant"));
         Files.writeString(dir.resolve("pom.xml"), "<project>\n  <version>0.6.0</version>\n</project>\n");

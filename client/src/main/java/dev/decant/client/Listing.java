@@ -142,7 +142,7 @@ public final class Listing<T> implements Iterable<T> {
 
     /** Streams rather than builds a tree, so that documents reach {@link Json.Verbatim} untouched. */
     private Page<T> parse(byte[] json) {
-        List<T> items = List.of();
+        List<T> items = null;
         String cursor = null;
         try (JsonParser parser = Json.parser(json)) {
             parser.nextToken();
@@ -156,9 +156,12 @@ public final class Listing<T> implements Iterable<T> {
                     parser.skipChildren();
                 }
             }
+            if (items == null) {
+                throw new IOException("it has no such field");
+            }
+            return new Page<>(items, cursor);
         } catch (IOException e) {
             throw new UncheckedIOException("the answer is not a page of " + field, e);
         }
-        return new Page<>(items, cursor);
     }
 }

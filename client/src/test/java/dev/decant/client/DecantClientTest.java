@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.client.DecantException.Refused;
 import dev.decant.client.DecantException.Unanswered;
@@ -512,6 +513,15 @@ class DecantClientTest {
         assertThat(Document.parse(document.toEntry())).isEqualTo(document);
         assertThat(Document.keyedBy("id", json).key()).isEqualTo("7");
         assertThat(Op.put("t", "k", json).json()).isEqualTo(json);
+    }
+
+    @Test
+    void aProxysEmptyAnswerDoesNotEndAScan() {
+        for (String spoiled : List.of("", "{}", "null", "[]")) {
+            server.answers(200, "{\"docs\": [], \"cursor\": \"c\"}").answers(200, spoiled);
+
+            assertThatThrownBy(() -> reviews().scan().iterator().hasNext()).hasMessageContaining("not a page");
+        }
     }
 
     @Test

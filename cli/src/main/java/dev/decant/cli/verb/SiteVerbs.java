@@ -24,6 +24,8 @@ import picocli.CommandLine.Parameters;
           decant site add eu-north --nodes founding.json --wait
                   decant site retire ap-south --dry-run""")
 public final class SiteVerbs {
+    private static final String JOINING = "joining";
+
     @Command(aliases = "ls", description = "List the sites, and up to when each one's writes are in all the others.")
     void list(@Mixin CommandSession session) {
         Sites sites = session.client().sites().execute();
@@ -59,19 +61,29 @@ public final class SiteVerbs {
             client.checkSite(name, nodes).execute();
         }
         if (change.proceedsTo("add site " + name + " with " + Units.count(nodes.size(), "node"))) {
-            Sites added = client.addSite(name, nodes).execute();
-            change.show(
-                    !waits
-                            ? added
-                            : watch.until(
-                                    change.terminal(),
-                                    client.sites(),
-                                    now -> now.sites().stream()
-                                            .anyMatch(it -> it.name().equals(name)
-                                                    && !it.state().equals("joining")),
-                                    now -> new Reading("joining", null, null)),
-                    SiteVerbs::summary);
+            Sites sites = client.addSite(name, nodes).execute();
+            if (waits) {
+                sites = watch.until(
+                        change.terminal(),
+                        client.sites(),
+                        now -> !stateOf(name, now).equals(JOINING),
+                        now -> new Reading(JOINING, null, null));
+                if (!stateOf(name, sites).equals("active")) {
+                    throw ExitCode.FAILED.because(
+                            "site %s is %s, and will not serve".formatted(name, stateOf(name, sites)));
+                }
+            }
+            change.show(sites, SiteVerbs::summary);
         }
+    }
+
+    /** Another server may not have heard of it yet. */
+    private static String stateOf(String added, Sites sites) {
+        return sites.sites().stream()
+                .filter(it -> it.name().equals(added))
+                .map(Sites.Member::state)
+                .findFirst()
+                .orElse(JOINING);
     }
 
     @Command(description = "Go on without these sites, for good. Needs all the others. Ctrl-C stops only the watching.")

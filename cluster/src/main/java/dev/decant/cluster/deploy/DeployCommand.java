@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -86,10 +87,12 @@ public final class DeployCommand {
         if (TopologyFile.read(source).plaintext()) {
             throw new ClusterException("with plaintext, processes use neither a storage secret nor an authority");
         }
-        // First as it is, so that a mistake in the topology takes no step.
-        render(source, out);
         try {
-            CredentialRotation rotation = CredentialRotation.advance(out.resolve("secrets"));
+            Path secrets = out.resolve("secrets");
+            Optional<CredentialRotation> begun = CredentialRotation.unrendered(secrets);
+            // First as it is, so that a mistake in the topology takes no step.
+            render(source, out);
+            CredentialRotation rotation = begun.isPresent() ? begun.get() : CredentialRotation.advance(secrets);
             new DeploymentWriter(TopologyFile.read(source), out).write();
             spec.commandLine()
                     .getOut()

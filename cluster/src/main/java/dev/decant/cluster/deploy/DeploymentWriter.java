@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.ClusterFile;
 import dev.decant.cluster.ClusterFolder;
+import dev.decant.cluster.layout.CredentialRotation;
 import dev.decant.cluster.layout.Credentials;
 import dev.decant.cluster.layout.LaunchOptions;
 import dev.decant.cluster.layout.ProcessFiles;
@@ -199,6 +200,7 @@ final class DeploymentWriter {
         for (String host : processesByHost.keySet()) {
             writeControl(host);
         }
+        CredentialRotation.noteRendered(out.resolve("secrets"));
         if (admitsFirstToken) {
             // Last, so that only a whole render ends a revocation.
             Files.deleteIfExists(revocation);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -12,15 +13,31 @@ import java.util.stream.Stream;
  */
 public record CredentialRotation(int steps) {
     private static final String FILE = "rotation-steps";
+    private static final String RENDERED = "rotation-rendered";
     private static final List<String> MEANINGS = List.of(
             "only the new secret and authority are accepted",
             "a new secret and authority are accepted, and the old ones still used",
             "the new secret and authority are used, and the old ones still accepted");
 
     static CredentialRotation keptIn(Path folder) throws IOException {
-        Path file = folder.resolve(FILE);
+        return read(folder.resolve(FILE));
+    }
+
+    private static CredentialRotation read(Path file) throws IOException {
         return new CredentialRotation(
                 Files.exists(file) ? Integer.parseInt(Files.readString(file).strip()) : 0);
+    }
+
+    /** Once every host's files are written. */
+    public static void noteRendered(Path folder) throws IOException {
+        WholeFile.write(folder.resolve(RENDERED), keptIn(folder).steps + "\n");
+    }
+
+    /** The step that was taken, if its render was cut short. */
+    public static Optional<CredentialRotation> unrendered(Path folder) throws IOException {
+        CredentialRotation taken = keptIn(folder);
+        Path rendered = folder.resolve(RENDERED);
+        return Files.exists(rendered) && !read(rendered).equals(taken) ? Optional.of(taken) : Optional.empty();
     }
 
     /** Takes one step, in the folder of a deployment's secrets. */

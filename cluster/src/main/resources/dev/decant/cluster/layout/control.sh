@@ -41,6 +41,10 @@ start() {
   if running; then return; fi
   if has_stranger; then refuse_stranger; return; fi
   command -v "$java" >/dev/null || { echo "there is no $java" >&2; exit 1; }
+  if [ "$(compgen -G "${release}/lib/decant-cli-*.jar" | wc -l)" -gt 1 ]; then
+    echo "${release}/lib has the jars of two releases: delete it, and unpack the archive again" >&2
+    exit 1
+  fi
   mkdir -p "${state}" "${logs}"
   set -m
   MALLOC_ARENA_MAX=4 nohup "$java" "@${config}/$name/java.args" \

@@ -3,10 +3,13 @@ package dev.decant.cluster.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.cluster.ClusterCommand;
+import dev.decant.cluster.layout.CredentialRotation;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -22,6 +25,18 @@ class WrongFolderTest {
         assertThat(run(new DeployCommand(), "rotate", TOPOLOGY, "--out", dir + "/typo"))
                 .isNotZero();
         assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void aRotationThatWasCutShortIsFinishedAndSkipsNoStep() throws IOException {
+        run(new DeployCommand(), "render", TOPOLOGY, "--out", dir.toString());
+        CredentialRotation.advance(dir.resolve("secrets"));
+
+        for (String steps : List.of("1", "2")) {
+            assertThat(run(new DeployCommand(), "rotate", TOPOLOGY, "--out", dir.toString()))
+                    .isZero();
+            assertThat(dir.resolve("secrets/rotation-steps")).hasContent(steps);
+        }
     }
 
     @Test
