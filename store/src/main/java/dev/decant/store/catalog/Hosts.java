@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * no site fences it sooner than that, and they turn to the next once they know of the fence.
  */
 final class Hosts {
+    private static final int MOST_RENEWALS = 3;
+
     private final ProtocolLoop loop;
     private final StoreAccess access;
     private final CharterSource charters;
@@ -40,11 +42,17 @@ final class Hosts {
         if (group.isIn(site)) {
             return CompletableFuture.completedFuture(Optional.of(site));
         }
+        return leased(MOST_RENEWALS).thenApply(leased -> choose(group, site));
+    }
+
+    /** A pause, or a step of a clock here or at the nodes, can end a lease while it is being taken. */
+    private CompletableFuture<Void> leased(int renewalsLeft) {
         if (renewal.isDone() && !isYoungerThan(charters.leases().toHold().dividedBy(3))) {
             renewal = renew();
         }
-        return (isYoungerThan(charters.leases().toHold()) ? Async.done() : renewal)
-                .thenApply(leased -> choose(group, site));
+        return renewalsLeft == 0 || isYoungerThan(charters.leases().toHold())
+                ? Async.done()
+                : renewal.thenCompose(renewed -> leased(renewalsLeft - 1));
     }
 
     private Optional<String> choose(Group group, String site) {
