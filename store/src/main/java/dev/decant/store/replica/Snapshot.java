@@ -7,6 +7,7 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskSnapshot;
@@ -145,7 +146,7 @@ final class Snapshot implements ReplicaSnapshot, LogView {
 
     @Override
     public Optional<LoggedKeys> loggedBeyond(Shard shard, LogVector since, int limit) {
-        if (!since.covers(shard(shard).trimmed())) {
+        if (hasDroppedKeys(shard(shard), since)) {
             return Optional.empty();
         }
         List<Key> keys = new ArrayList<>();
@@ -158,6 +159,16 @@ final class Snapshot implements ReplicaSnapshot, LogView {
         }
         return Optional.of(new LoggedKeys(
                 List.copyOf(new TreeSet<>(keys)), room[0] > 0 ? Optional.empty() : Optional.of(reached)));
+    }
+
+    /** What follows a sealed shard's last row in a log, its seal and echoes, stands for no row here. */
+    private boolean hasDroppedKeys(ShardRecord record, LogVector since) {
+        return record.trimmed().logs().stream()
+                .filter(log -> record.trimmed().at(log) > since.at(log))
+                .anyMatch(log -> record.state() != ShardState.SEALED
+                        || snapshot.get(Disk.Column.STATE, Layout.lastLoggedKey(record.shard(), log))
+                                .filter(last -> Layout.lastNumber(last) > since.at(log))
+                                .isPresent());
     }
 
     /** Gives the position that it has reached. */
