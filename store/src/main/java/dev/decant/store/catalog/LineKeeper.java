@@ -16,8 +16,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A catalog replica's side of {@link CatalogStore}: it reads partitions, and forgets the rows that have ended or been erased. */
 public final class LineKeeper {
@@ -54,6 +56,7 @@ public final class LineKeeper {
     public static void serve(LocalReplica replica, NodePorts ports, StoreLimits limits) {
         LineKeeper keeper = new LineKeeper(replica, ports, limits);
         replica.handlers().on(Lines.READ, (site, reads) -> keeper.answer(reads));
+        replica.passOver(keeper::erasedAmong);
         keeper.sweepLater();
         LineWatchers.serve(replica, ports.loop());
     }
@@ -164,6 +167,24 @@ public final class LineKeeper {
         return found;
     }
 
+    private CompletableFuture<Set<RowHead>> erasedAmong(List<RowHead> heads) {
+        return look(ports.loop().wallMicros(), (snapshot, now, longAgo) -> {
+            Set<RowHead> erased = new LinkedHashSet<>();
+            Sieve sieve = new Sieve(now, longAgo);
+            heads.stream()
+                    .collect(
+                            Collectors.groupingBy(it -> Lines.partitionOf(it.key()), TreeMap::new, Collectors.toList()))
+                    .forEach((partition, some) -> {
+                        sieve.turnTo(erasures(snapshot, Lines.start(partition)));
+                        some.stream()
+                                .filter(it -> sieve.isHidden(
+                                        Lines.Extent.of(it.key(), it.version().micros())))
+                                .forEach(erased::add);
+                    });
+            return new Reading<>(erased, List.of());
+        });
+    }
+
     /** Reads find most dead rows. This finds those of the partitions that nobody reads any more. */
     private void sweepLater() {
         ports.loop().after(limits.erasuresLast().dividedBy(30), () -> {
@@ -238,7 +259,7 @@ public final class LineKeeper {
             return !isErased && row.lineEndMicros() > now;
         }
 
-        private boolean isHidden(Lines.Extent extent) {
+        boolean isHidden(Lines.Extent extent) {
             return erased.stream().anyMatch(it -> it.hides(extent));
         }
     }

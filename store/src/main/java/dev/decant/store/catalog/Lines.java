@@ -91,24 +91,28 @@ public final class Lines {
     }
 
     public static MetadataRow toMetadata(Row row) {
-        return new MetadataRow(nameOf(row), row.micros(), row.lineValue());
+        return new MetadataRow(nameOf(row.key()), row.micros(), row.lineValue());
     }
 
-    private static String nameOf(Row row) {
-        return row.key().text().substring(row.key().text().indexOf('\0') + 2);
+    private static String nameOf(Key key) {
+        return key.text().substring(key.text().indexOf('\0') + 2);
     }
 
     /** The keys and stamps that a row stands for: one key, unless it erases a range. */
     record Extent(String first, String last, long stamp, boolean isRange) {
         static Extent of(Row row) {
-            String name = nameOf(row);
-            String text = row.key().text();
+            return of(row.key(), row.micros());
+        }
+
+        static Extent of(Key key, long stamp) {
+            String name = nameOf(key);
+            String text = key.text();
             if (text.charAt(text.indexOf('\0') + 1) != 'e') {
-                return new Extent(name, name, row.micros(), false);
+                return new Extent(name, name, stamp, false);
             }
             int first = name.indexOf(':') + 1;
             int last = first + Integer.parseInt(name, 0, first - 1, 10);
-            return new Extent(name.substring(first, last), name.substring(last), row.micros(), true);
+            return new Extent(name.substring(first, last), name.substring(last), stamp, true);
         }
 
         boolean hides(Extent other) {

@@ -24,7 +24,8 @@ record Core(
         RowReader reader,
         PendingRows pending,
         WriteQueue queue,
-        Timers timers) {
+        Timers timers,
+        Forgotten forgotten) {
 
     static Core of(ReplicaContext context, GuardedDisk disk, ReplicaState state) {
         RowRoom.Tenant room = context.room().new Tenant(Group.hasLines(state.group()));
@@ -43,7 +44,8 @@ record Core(
                 reader,
                 pending,
                 queue,
-                new Timers(context.ports().loop()));
+                new Timers(context.ports().loop()),
+                new Forgotten());
     }
 
     Holder self() {

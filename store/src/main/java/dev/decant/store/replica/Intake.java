@@ -99,7 +99,10 @@ final class Intake {
                                                     : core.limits().keysAtOnce()));
                             return sift(entries.subList(from, next[0]))
                                     .thenCompose(sifted -> CompletableFuture.allOf(
-                                                    store(sifted.unlogged, List.of()), fetch(sifted.lacking))
+                                                    store(sifted.unlogged, List.of()),
+                                                    core.forgotten()
+                                                            .others(sifted.lacking)
+                                                            .thenCompose(this::fetch))
                                             .thenCompose(stored -> {
                                                 if (!isFar || sifted.lacking.isEmpty() || next[0] == entries.size()) {
                                                     return Async.done();

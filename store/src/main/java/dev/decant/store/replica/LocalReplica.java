@@ -19,8 +19,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -123,6 +125,9 @@ public interface LocalReplica {
 
     /** For the catalog: deletes, without logging it, those of these rows that have not changed since. */
     CompletableFuture<Void> forget(Shard shard, List<RowHead> rows);
+
+    /** For the catalog: from now on it fetches none of the rows that this finds to be erased here. */
+    void passOver(Function<List<RowHead>, CompletableFuture<Set<RowHead>>> erasedAmong);
 
     /** Done once every change that was queued before is synced, or has failed. */
     CompletableFuture<Void> drain();

@@ -25,8 +25,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** One opening of a replica's disk. It wires the parts together, and is what the rest of the node sees of them. */
@@ -320,6 +322,11 @@ final class Run implements LocalReplica {
         return core.queue()
                 .submit(commit -> commit.purge(shard, voucher))
                 .thenRun(() -> Layout.spans(shard).forEach(core.disk()::reclaim));
+    }
+
+    @Override
+    public void passOver(Function<List<RowHead>, CompletableFuture<Set<RowHead>>> erasedAmong) {
+        core.forgotten().judgeBy(erasedAmong);
     }
 
     @Override
