@@ -34,6 +34,8 @@ public final class Deployment {
             .map(event -> event.name().toLowerCase(Locale.ROOT).replace('_', '-'))
             .toList();
 
+    private static final Duration LONGEST_LOOK = Duration.ofSeconds(2);
+
     private final World world;
     private final Shape shape;
     private final List<SimulatedProcess<ServerRole>> servers = new ArrayList<>();
@@ -41,6 +43,7 @@ public final class Deployment {
     private final List<SimulatedProcess<?>> members = new ArrayList<>();
 
     private final Map<ServerRole, StoreClient> clients = new HashMap<>();
+    private final Map<Integer, Long> firstServedAt = new HashMap<>();
 
     private BiConsumer<Machine, ServerRole> afterServerTask = (machine, role) -> {};
 
@@ -130,6 +133,10 @@ public final class Deployment {
         ServerRole role =
                 new ServerRole(store.ports(), settings(machine, store.ports(), store.client()), store.client());
         clients.put(role, store.client());
+        role.sites()
+                .whenActive()
+                .thenRun(() -> firstServedAt.putIfAbsent(
+                        machine.site(), world.timeline().now()));
         machine.afterEachTask(() -> afterServerTask.accept(machine, role));
         machine.execute(role::start);
         return role;
@@ -160,6 +167,14 @@ public final class Deployment {
     @SuppressWarnings("EnumOrdinal") // an index that is never stored or sent
     public static String nameOf(Event event) {
         return EVENT_NAMES.get(event.ordinal());
+    }
+
+    /** Each server of an added site learns that it serves at its next look, so none may be more than one look behind the first. */
+    public boolean mustServe(SimulatedProcess<ServerRole> server) {
+        long now = world.timeline().now();
+        return hasJoined(server)
+                || now - firstServedAt.getOrDefault(server.site(), now)
+                        > shape.limits().serversSitePoll().plus(LONGEST_LOOK).toNanos();
     }
 
     /** The servers of an added site begin to serve one by one. */

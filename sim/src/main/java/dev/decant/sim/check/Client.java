@@ -274,7 +274,7 @@ public final class Client {
             this.start = start;
             this.what = what;
             role = server.role();
-            wasActive = invariantChecker.deployment().hasJoined(server);
+            wasActive = invariantChecker.deployment().mustServe(server);
             history = invariantChecker.history(table);
         }
 

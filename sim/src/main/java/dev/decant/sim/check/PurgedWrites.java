@@ -9,6 +9,7 @@ import dev.decant.sim.check.InvariantChecker.Owner;
 import dev.decant.sim.nodes.Member;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.Trios;
+import dev.decant.store.format.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,18 +49,16 @@ final class PurgedWrites implements Trios.Listener {
         return held.get(held.size() - 1);
     }
 
-    /** A document that the table has had, and has lost to no fault, was deleted. Only a lost disk or a removed node may be unable to tell. */
+    /** A document that the table has had, and has lost to no fault, was deleted. */
     @Override
     public void doubted(SimulatedNode node, String name, String content) {
         String document = content.split("\n", -1)[1];
         doubted.add(document);
-        if (node.drive().folders().stream().anyMatch(it -> it.replacements() > 0)
-                || checker.erasures().isRemoved(node)) {
-            return;
-        }
         world.check(() -> checker.tables()
                 .forEach(table -> checker.history(table).ifAcknowledged(document, (key, write) -> {
-                    if (!mayBePassedOver(table, key, write) && !world.backend().isFenced(node.site())) {
+                    if (!mayBePassedOver(table, key, write)
+                            && !world.backend().isFenced(node.site())
+                            && !cannotTell(node, name, key, write)) {
                         throw new Violation(
                                 "erased",
                                 "%s has saved %s/%s at %s as doubted/%s, though no fault took it",
@@ -70,6 +69,16 @@ final class PurgedWrites implements Trios.Listener {
                                 name);
                     }
                 })));
+    }
+
+    /** No collection hears a disk while it is lost. */
+    private boolean cannotTell(SimulatedNode node, String file, Key key, Version write) {
+        Shard shard = world.backend().storages().stream()
+                .filter(it -> file.startsWith(it.id()))
+                .map(it -> Shard.of(it, key.hash()))
+                .findAny()
+                .orElseThrow();
+        return node.drive().folders().stream().anyMatch(it -> it.wasLostWith(shard, key, write));
     }
 
     void expectIn(Map<String, Optional<Storage>> primaries, List<String> sites) {

@@ -1,5 +1,7 @@
 package dev.decant.sim.nodes;
 
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Version;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Shard;
@@ -8,6 +10,7 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.replica.ReplicaSnapshot;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +42,9 @@ public final class Folder {
     private final Drive drive;
     private final Map<Shard, ShardState> states = new HashMap<>();
     private DiskImage image = DiskImage.EMPTY;
-    private int replacements;
+
+    /** Its files before and after each time that a fault has given it others. */
+    private final List<DiskImage> aroundLosses = new ArrayList<>();
 
     Folder(long cluster, ReplicaId replica, Drive drive) {
         this.cluster = cluster;
@@ -104,16 +109,23 @@ public final class Folder {
 
     /** How often a fault has given it other files. */
     public int replacements() {
-        return replacements;
+        return aroundLosses.size() / 2;
+    }
+
+    /** Whether files that a fault has taken from it, or put back, had that very write. */
+    public boolean wasLostWith(Shard shard, Key key, Version write) {
+        return aroundLosses.stream()
+                .flatMap(it -> it.row(shard, key).stream())
+                .anyMatch(it -> it.version().equals(write));
     }
 
     /** Behind the back of its replica. */
     public void replace(DiskImage other) {
         if (!image.equals(other)) {
             drive.watcher.losing(this);
+            aroundLosses.addAll(List.of(image, other));
             image = other;
             deleted = DiskImage.EMPTY;
-            replacements++;
             states.clear();
             other.shards().forEach(it -> states.put(it.shard(), it.state()));
             drive.watcher.lost(this);

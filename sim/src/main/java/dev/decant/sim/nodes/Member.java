@@ -18,6 +18,11 @@ public final class Member {
     /** A fault has taken something that it had synced, and it has not joined since. */
     boolean hasLostData;
 
+    /** Its machine has lost its power since it last voted. */
+    boolean hasRebooted;
+
+    boolean hasVoted;
+
     boolean isAdmitted;
 
     /** It was admitted without an operator, and has yet to get what its seat has acknowledged. */

@@ -5,6 +5,7 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
+import dev.decant.store.port.StoreLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** One opening of a folder. */
 final class SimulatedDisk implements Disk {
     private static final int LONGEST_NOTE = 128;
+    private static final int LARGE_BYTES = StoreLimits.STANDARD.apartBytes();
+    private static final long PAGES_AT_ONCE = 2;
     private static final double CACHE_MISSES = 0.1;
 
     private record Unsynced(List<DiskBatch.Change> changes, CompletableFuture<Void> done) {}
@@ -252,6 +255,7 @@ final class SimulatedDisk implements Disk {
 
     private final class Snapshot implements DiskSnapshot {
         private @Nullable DiskImage image;
+        private boolean isVisiting;
 
         Snapshot(DiskImage image) {
             this.image = image;
@@ -259,7 +263,17 @@ final class SimulatedDisk implements Disk {
 
         @Override
         public Optional<byte[]> get(Column column, byte[] key) {
-            return open().get(column, key);
+            Optional<byte[]> value = open().get(column, key);
+            value.filter(it -> !isVisiting && column == Column.ROWS && it.length >= LARGE_BYTES)
+                    .ifPresent(this::expectRoomFor);
+            return value;
+        }
+
+        /** A step stops loading once it has two pages. The row that crosses the line may pass it, and so may one that has grown since it was sized. */
+        private void expectRoomFor(byte[] value) {
+            if (workers.loaded(value.length) > PAGES_AT_ONCE * StoreLimits.STANDARD.pageBytes()) {
+                throw new IllegalStateException(drive + " loads more than " + PAGES_AT_ONCE + " pages of rows at once");
+            }
         }
 
         @Override
@@ -270,13 +284,24 @@ final class SimulatedDisk implements Disk {
                 if (isOfOneShard) {
                     drive.backend.scanned(key, workers.site());
                 }
-                return visitor.test(key, value);
+                return visit(visitor, key, value);
             });
         }
 
         @Override
         public void scanDown(Column column, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-            open().scanDown(column, from, to, visitor);
+            open().scanDown(column, from, to, (key, value) -> visit(visitor, key, value));
+        }
+
+        /** What a scan looks up does not count, as a digest keeps none of it. */
+        private boolean visit(BiPredicate<byte[], byte[]> visitor, byte[] key, byte[] value) {
+            boolean isNested = isVisiting;
+            isVisiting = true;
+            try {
+                return visitor.test(key, value);
+            } finally {
+                isVisiting = isNested;
+            }
         }
 
         @Override

@@ -85,6 +85,7 @@ public final class SimulatedNode {
         note("LOSES POWER");
         crash();
         drive.loseProofs();
+        store.trios().lostPower(this);
         store.network().darken(self.address());
     }
 

@@ -7,6 +7,8 @@ import dev.decant.sim.machine.Machine;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.port.Workers;
 import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -21,6 +23,8 @@ public final class SimulatedWorkers implements Workers {
     private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
     private long heldUntil;
     private boolean isWorking;
+    private final Queue<Integer> largest = new PriorityQueue<>();
+    private long loadedBytes;
 
     public SimulatedWorkers(Backend backend, Machine machine) {
         this.backend = backend;
@@ -58,6 +62,13 @@ public final class SimulatedWorkers implements Workers {
         }
     }
 
+    /** Told of each row that the work at hand has looked up. Gives the bytes of all so far, but for the two largest. */
+    long loaded(int bytes) {
+        largest.add(bytes);
+        loadedBytes += largest.size() > 2 ? largest.remove() : 0;
+        return loadedBytes;
+    }
+
     int site() {
         return machine.site();
     }
@@ -77,6 +88,8 @@ public final class SimulatedWorkers implements Workers {
     private <T> void run(Supplier<T> work, CompletableFuture<T> result) {
         Runnable end;
         isWorking = true;
+        largest.clear();
+        loadedBytes = 0;
         try {
             T value = work.get();
             end = () -> result.complete(value);

@@ -65,7 +65,7 @@ public final class StoreOperator {
             List<Member> out = trio.members().stream()
                     .filter(it -> it.node().isOut() && !trio.isSuperseded(it))
                     .toList();
-            if (!out.isEmpty() && trio.votingSeats().count() < 2) {
+            if (!out.isEmpty() && trio.votingSeats().count() < 2 && !trio.needsNoOperator()) {
                 // No mover of a retired site runs, so there a new machine takes the dead one's name. So it does in a
                 // trial cluster.
                 boolean revives = trio.seats() < Group.FULL_SEATS || store.isFenced(trio.site());
@@ -90,13 +90,19 @@ public final class StoreOperator {
                     .filter(it -> trio.seats() == 1 && it.folder().isDamaged && it.folder().opening == null)
                     .forEach(it -> it.folder().clear());
         }
-        waiting.forEach(this::giveUpTheDead);
+        // The word is for a whole site, and would also end a stall that has no cause.
+        waiting.stream().filter(site -> !hasNeedlessStall(site)).forEach(this::giveUpTheDead);
         unlisted.forEach(
                 node -> order(node, changes -> changes.add(node.self())).thenRun(() -> unlisted.remove(node)));
         // A retired site has nobody to catch up from.
         store.nodes().stream()
                 .filter(node -> store.isFenced(node.site()))
                 .forEach(node -> node.machine().accept(node.node()::goOn));
+    }
+
+    private boolean hasNeedlessStall(int site) {
+        return store.trios().all().stream()
+                .anyMatch(it -> it.site() == site && it.votingSeats().count() < 2 && it.needsNoOperator());
     }
 
     private boolean hasDeadNodeElsewhere(Trio trio) {

@@ -75,10 +75,40 @@ public final class Trio {
     }
 
     public IntStream votingSeats() {
+        return votingSeats(any -> true);
+    }
+
+    /** Without those of a node that has just heard of its removal, and is about to end them. */
+    long lastingVotes() {
+        return votingSeats(it -> !it.node().isOut()).count();
+    }
+
+    private IntStream votingSeats(Predicate<Member> counts) {
         return members.stream()
-                .filter(it -> it.vote().isPresent() && !isSuperseded(it))
+                .filter(it -> it.vote().isPresent() && !isSuperseded(it) && counts.test(it))
                 .mapToInt(it -> it.id().seat())
                 .distinct();
+    }
+
+    /** Whether two of its seats have met with nothing that calls for a join, and so must vote whatever has become of the third. */
+    boolean needsNoOperator() {
+        return IntStream.range(0, seats())
+                        .filter(seat -> {
+                            List<Member> holders = members.stream()
+                                    .filter(it -> it.id().seat() == seat && !isSuperseded(it))
+                                    .toList();
+                            return holders.stream().anyMatch(it -> it.hasVoted)
+                                    && holders.stream().noneMatch(Trio::hasCauseToJoin);
+                        })
+                        .count()
+                >= 2;
+    }
+
+    /** A term that a lost disk had announced can reach a neighbour at any later time. */
+    private static boolean hasCauseToJoin(Member member) {
+        return member.hasRebooted
+                || member.folder().replacements() > 0
+                || member.node().isOut();
     }
 
     /** Whether it would still be within the limit if these lost their data too. */
@@ -157,7 +187,7 @@ public final class Trio {
         boolean isLast = members.stream()
                 .noneMatch(it -> it.id().seat() == replica.seat() && it.id().rank() > replica.rank());
         boolean isBesideTheDead = members.stream().anyMatch(it -> it.node().isOut() && !isSuperseded(it));
-        return isLast && !(isBesideTheDead && votingSeats().count() >= 2);
+        return isLast && !(isBesideTheDead && lastingVotes() >= 2);
     }
 
     boolean hasVoted() {
@@ -167,7 +197,7 @@ public final class Trio {
     /** A node that has been removed votes no more than a dead one. */
     boolean waitsForTheDead(boolean orTheRemoved) {
         return hasVoted
-                && votingSeats().count() < Math.min(2, seats())
+                && lastingVotes() < Math.min(2, seats())
                 && members.stream()
                         .anyMatch(it ->
                                 (orTheRemoved ? it.node().isOut() : it.node().isDead()) && !isSuperseded(it));
@@ -221,6 +251,8 @@ public final class Trio {
         emptied.remove(member);
         member.isAdmitted = true;
         member.owesJoin = false;
+        member.hasRebooted = false;
+        member.hasVoted = true;
         hasVoted = true;
         if (members.stream().noneMatch(it -> it.hasLostData && !isSuperseded(it))) {
             isBroken = false;

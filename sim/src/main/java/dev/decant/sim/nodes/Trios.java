@@ -160,6 +160,10 @@ public final class Trios implements Drive.Watcher {
         joining.computeIfAbsent(member.node(), node -> new LinkedHashSet<>()).add(member);
     }
 
+    void lostPower(SimulatedNode node) {
+        members.values().stream().filter(it -> it.node().equals(node)).forEach(it -> it.hasRebooted = true);
+    }
+
     void afterTaskOf(SimulatedNode node) {
         Set<Member> waiting = joining.get(node);
         if (waiting != null && waiting.removeIf(this::hasJoined) && waiting.isEmpty()) {

@@ -12,6 +12,7 @@ import dev.decant.sim.check.Violation;
 import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Clients that read a document, and then race each other to change it, mostly within one site. */
@@ -60,8 +61,7 @@ final class RoundTraffic {
     }
 
     private void visit(String table, Key key, int site) {
-        List<SimulatedProcess<ServerRole>> servers = deployment.serversOf(site);
-        SimulatedProcess<ServerRole> reader = random.pick(servers);
+        SimulatedProcess<ServerRole> reader = random.pick(deployment.serversOf(site));
         if (Traffic.bothersWith(reader, random)) {
             Duration ttl = key.equals(KEYS.get(0)) ? Duration.ZERO : Duration.ofSeconds(random.oneOf(1, 15));
             client.send(reader, table, key, Wish.GET).thenAccept(read -> {
@@ -70,20 +70,27 @@ final class RoundTraffic {
                 for (int writers = rests ? 0 : random.oneOf(1, 2, 4); writers > 0; writers--) {
                     later(
                             random.oneOf(1, 5, 500) * 1_000_000L,
-                            () -> write(servers, table, key, KeyWishes.after(read, ttl, random), read));
+                            () -> write(reader, table, key, KeyWishes.after(read, ttl, random), read));
                 }
             });
         }
     }
 
-    private void write(
-            List<SimulatedProcess<ServerRole>> servers, String table, Key key, Wish wish, KeyRequest.Told read) {
+    private void write(SimulatedProcess<ServerRole> reader, String table, Key key, Wish wish, KeyRequest.Told read) {
+        List<SimulatedProcess<ServerRole>> servers = deployment.serversOf(reader.site());
         if (random.chance(0.4)) {
             SimulatedProcess<ServerRole> server = random.pick(servers);
-            boolean isServed = read.status() != KeyRequest.Status.UNKNOWN && deployment.hasJoined(server);
+            Predicate<KeyRequest.Told> hasFailed = told -> told.status() == KeyRequest.Status.UNKNOWN
+                    && read.status() != KeyRequest.Status.UNKNOWN
+                    && !mayFail.test(table);
+            boolean mayBeJoining = !deployment.mustServe(server);
             client.send(server, table, key, wish)
+                    // A server that has yet to hear that its site serves says to use another.
+                    .thenCompose(told -> hasFailed.test(told) && mayBeJoining
+                            ? client.send(reader, table, key, wish)
+                            : CompletableFuture.completedFuture(told))
                     .thenAccept(told -> deployment.world().check(() -> {
-                        if (told.status() == KeyRequest.Status.UNKNOWN && isServed && !mayFail.test(table)) {
+                        if (hasFailed.test(told)) {
                             throw new Violation("availability", "%s of %s/%s failed", wish, table, key.text());
                         }
                     }));
