@@ -24,10 +24,17 @@ public record Departures(MetadataStore metadata, int pageLines) {
     record Departure(@Tag(1) LogVector logged) {}
 
     CompletableFuture<Void> record(long group, String table, String move, LogVector logged) {
+        return metadata.write(partitionOf(group), List.of(rowOf(table + " " + move, logged)));
+    }
+
+    /** A vector that covers another has the greater stamp. */
+    static MetadataRow rowOf(String key, LogVector logged) {
         long stamp = 1 + logged.logs().stream().mapToLong(logged::at).sum();
-        return metadata.write(
-                partitionOf(group),
-                List.of(new MetadataRow(table + " " + move, stamp, Tagged.encode(new Departure(logged)))));
+        return new MetadataRow(key, stamp, Tagged.encode(new Departure(logged)));
+    }
+
+    static LogVector loggedIn(MetadataRow row) {
+        return Tagged.decode(Departure.class, row.value()).logged;
     }
 
     /** Whether a table with the prefix has left the group with changes beyond the position. */
@@ -41,9 +48,7 @@ public record Departures(MetadataStore metadata, int pageLines) {
                             List<MetadataRow> wanted = page.stream()
                                     .filter(row -> row.key().startsWith(tablePrefix))
                                     .toList();
-                            found[0] = wanted.stream()
-                                    .anyMatch(row ->
-                                            !position.covers(Tagged.decode(Departure.class, row.value()).logged));
+                            found[0] = wanted.stream().anyMatch(row -> !position.covers(loggedIn(row)));
                             return completedFuture(!found[0] && wanted.size() == page.size());
                         })
                 .thenApply(read -> found[0]);

@@ -17,6 +17,9 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Shard;
+import dev.decant.store.quorum.GroupLogs;
 import dev.decant.store.transfer.Barriers;
 import dev.decant.store.transfer.Errands;
 import java.util.List;
@@ -41,6 +44,8 @@ import java.util.stream.Stream;
 public final class GroupSteps implements StepWork {
     /** Clients may write faster than a paced carry goes. From MIRRORING on they write to the target themselves. */
     private static final int MOST_ROUNDS = 8;
+
+    private static final int GROUPS_AT_ONCE = 32;
 
     private final Ports ports;
     private final Settings settings;
@@ -245,7 +250,19 @@ public final class GroupSteps implements StepWork {
                 1,
                 source -> copies.replicas()
                         .isHere(source)
-                        .thenCompose(isHere -> isHere ? Async.done() : recordDeparture(task, source)));
+                        .thenCompose(isHere -> isHere ? recordLeftLogs(source) : recordDeparture(task, source)));
+    }
+
+    /** Only what two replicas have, or one lost disk would expire feeds. */
+    private CompletableFuture<Void> recordLeftLogs(Storage source) {
+        StoreClient store = copies.replicas().store();
+        GroupLogs logs = new GroupLogs(store.loop(), store.quorums(), store.limits());
+        LeftLogs left = new LeftLogs(ports.metadata(), settings.limits().partitionPageLines());
+        return Async.forEach(
+                Shard.allOf(source).stream().map(Shard::group).distinct().toList(),
+                GROUPS_AT_ONCE,
+                group -> logs.readable(group, 0)
+                        .thenCompose(marks -> left.record(group, marks.body().vector())));
     }
 
     private CompletableFuture<Void> recordDeparture(MoveTask task, Storage source) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.groups.Departures;
+import dev.decant.mover.groups.LeftLogs;
 import dev.decant.mover.groups.StorageOwners;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
@@ -44,6 +45,7 @@ public final class Feeds {
     private final ChangeReader changes;
     private final LogEnds logEnds;
     private final Departures departures;
+    private final LeftLogs leftLogs;
     private final FeedTurns turns;
 
     /** The groups whose logs did not answer the last call that read them. */
@@ -53,6 +55,7 @@ public final class Feeds {
             Ports ports, Limits limits, StoreClient client, Catalog catalog, Documents documents, LogEnds logEnds) {
         this.logEnds = logEnds;
         this.departures = new Departures(ports.metadata(), limits.partitionPageLines());
+        this.leftLogs = new LeftLogs(ports.metadata(), limits.partitionPageLines());
         this.loop = ports.loop();
         this.turns = new FeedTurns(loop);
         this.client = client;
@@ -139,7 +142,10 @@ public final class Feeds {
                                 groups,
                                 GROUPS_AT_ONCE,
                                 group -> presentOrFirst(group, ends.get(group)).thenAccept(positions::add))))
-                .thenApply(asked -> positions);
+                .thenCompose(asked -> leftLogs.read())
+                .thenApply(left -> positions.stream()
+                        .map(it -> it.raise(left.apply(it.group()), it.seat()))
+                        .toList());
     }
 
     private CompletableFuture<FeedPosition> presentOrFirst(long group, LogEnds.@Nullable End end) {
@@ -261,7 +267,24 @@ public final class Feeds {
                                         .map(it -> it.addedTo(positions))
                                         .orElse(positions),
                                 after.isPresent())
-                        .run(isWanted));
+                        .run(isWanted)
+                        .thenCompose(page -> (page.isCaughtUp() ? requireNoneLost(feed, positions) : Async.done())
+                                .thenApply(whole -> page)));
+    }
+
+    /** Logs that were lost with their disks leave no gap that a read would meet. */
+    private CompletableFuture<Void> requireNoneLost(Feed feed, List<FeedPosition> positions) {
+        return leftLogs.read()
+                .thenCompose(left -> Async.forEach(
+                        positions.stream()
+                                .filter(it -> !it.vector().covers(left.apply(it.group())))
+                                .toList(),
+                        GROUPS_AT_ONCE,
+                        it -> logs.present(it.group(), it.seat()).thenAccept(marks -> {
+                            if (!it.vector().raise(marks.body().vector()).covers(left.apply(it.group()))) {
+                                throw FeedRead.expired(feed);
+                            }
+                        })));
     }
 
     /** An ack of an earlier feed of the name changes nothing. */

@@ -4,13 +4,18 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.sim.World;
 import dev.decant.sim.nodes.Guests;
 import dev.decant.sim.nodes.Member;
+import dev.decant.sim.nodes.Trio;
+import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Group;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** A feed may expire only if it is as far behind as logs last, if a log has been cut at its cap, or if a log has gone with its sites. */
+/** A feed may expire only if it is as far behind as logs last, if a log has been cut at its cap, or if the log of a group that a table has left has gone with its sites or its disks. */
 final class FeedExpiry {
     private static final String DEPARTURES = "departures/";
 
@@ -21,6 +26,9 @@ final class FeedExpiry {
 
     /** When one of the feed's tables last left other sites' groups. */
     private long departedAt = -1;
+
+    private final Set<String> leftGroups = new HashSet<>();
+    private final Set<String> brokenGroups = new HashSet<>();
 
     FeedExpiry(InvariantChecker checker, int site, List<String> tables) {
         this.checker = checker;
@@ -35,6 +43,17 @@ final class FeedExpiry {
                             ((MetadataRow) call.payload().get(0)).key().split(" ", -1)[0])) {
                 departedAt = world.timeline().now();
             }
+            if (call.target().equals("left-logs") && call.caller().site() == site) {
+                call.payload().forEach(row -> leftGroups.add(((MetadataRow) row).key()));
+            }
+        });
+        world.nodes().trios().listen(new Trios.Listener() {
+            @Override
+            public void isBeyondTheLimit(Trio trio) {
+                if (trio.site() == site) {
+                    brokenGroups.add(Group.nameOf(trio.group()));
+                }
+            }
         });
     }
 
@@ -44,7 +63,8 @@ final class FeedExpiry {
         long since = isAnyDiskLost() ? 0 : currentAt;
         if (!mayHaveOutlastedALog(world.unfencedSites().size() < world.sites().size() ? 0 : since)
                 && !mayBeCutAtTheCap()
-                && !hasMissedAMove(since)) {
+                && !hasMissedAMove(since)
+                && Collections.disjoint(leftGroups, brokenGroups)) {
             throw new Violation(
                     "feed",
                     "the feed of %s has expired, though it had caught up %s ago",
