@@ -98,6 +98,16 @@ public final class ErasureChecker {
         }
     }
 
+    /** Whether a later copy's erasure has ended without the node, and taken its list of markers along. */
+    boolean hasEndedWithout(SimulatedNode node, Shard shard) {
+        String table = checker.ownerOf(shard).table();
+        return isRemoved(node)
+                && checker.owners().stream()
+                        .filter(it -> it.table().equals(table))
+                        .map(it -> it.storage().id())
+                        .anyMatch(it -> ended.contains(it) && it.compareTo(shard.storage()) > 0);
+    }
+
     boolean isLostSinceCollecting(String table, Key key, Version write) {
         return checker.excuses()
                 .lossesOf(table, key, write)

@@ -71,14 +71,15 @@ final class PurgedWrites implements Trios.Listener {
                 })));
     }
 
-    /** No collection hears a disk while it is lost. */
+    /** No collection hears a disk while it is lost, and no erasure waits for a removed node. */
     private boolean cannotTell(SimulatedNode node, String file, Key key, Version write) {
         Shard shard = world.backend().storages().stream()
                 .filter(it -> file.startsWith(it.id()))
                 .map(it -> Shard.of(it, key.hash()))
                 .findAny()
                 .orElseThrow();
-        return node.drive().folders().stream().anyMatch(it -> it.wasLostWith(shard, key, write));
+        return node.drive().folders().stream().anyMatch(it -> it.wasLostWith(shard, key, write))
+                || checker.erasures().hasEndedWithout(node, shard);
     }
 
     void expectIn(Map<String, Optional<Storage>> primaries, List<String> sites) {
