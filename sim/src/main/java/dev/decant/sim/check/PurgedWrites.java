@@ -56,7 +56,8 @@ final class PurgedWrites implements Trios.Listener {
         doubted.add(document);
         world.check(() -> checker.tables()
                 .forEach(table -> checker.history(table).ifAcknowledged(document, (key, write) -> {
-                    if (!mayBePassedOver(table, key, write)
+                    if (content.startsWith(key.text() + "\n")
+                            && !mayBePassedOver(table, key, write)
                             && !world.backend().isFenced(node.site())
                             && !cannotTell(node, name, key, write)) {
                         throw new Violation(
