@@ -37,13 +37,9 @@ public record Amendments(
 
     /** @param value JSON text, or empty if the name was removed */
     public record Field(long micros, int site, byte[] value) {
-        private static final Comparator<Field> ORDER = Comparator.comparingLong(Field::micros)
+        static final Comparator<Field> ORDER = Comparator.comparingLong(Field::micros)
                 .thenComparingInt(Field::site)
                 .thenComparing(Field::value, Arrays::compareUnsigned);
-
-        Field orLater(Field other) {
-            return ORDER.compare(this, other) >= 0 ? this : other;
-        }
     }
 
     static Amendments none(byte[] plainCell) {

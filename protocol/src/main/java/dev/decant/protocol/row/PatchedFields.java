@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,29 +36,95 @@ public final class PatchedFields extends AbstractMap<String, Amendments.Field> {
         return all.build();
     }
 
-    /** Those of both, and of one name the later. */
+    /** Those of both, and of one name the later. A node does this on its loop, so it makes no object for a name. */
     public PatchedFields merge(PatchedFields other) {
-        Builder all = new Builder();
-        Iterator<Entry<String, Amendments.Field>> others = other.entrySet().iterator();
-        Entry<String, Amendments.Field> next = others.hasNext() ? others.next() : null;
-        for (Entry<String, Amendments.Field> own : entrySet()) {
-            Amendments.Field kept = own.getValue();
-            for (;
-                    next != null && next.getKey().compareTo(own.getKey()) <= 0;
-                    next = others.hasNext() ? others.next() : null) {
-                if (next.getKey().equals(own.getKey())) {
-                    kept = kept.orLater(next.getValue());
-                } else {
-                    all.add(next.getKey(), next.getValue());
-                }
+        ByteBuffer out =
+                ByteBuffer.allocate(bytes.limit() + other.bytes.limit()).putInt(0);
+        Cursor own = new Cursor(bytes);
+        Cursor theirs = new Cursor(other.bytes);
+        int count = 0;
+        for (; !own.isAtEnd() || !theirs.isAtEnd(); count++) {
+            int order = own.isAtEnd() ? 1 : theirs.isAtEnd() ? -1 : own.compareName(theirs);
+            (order < 0 || (order == 0 && own.isNoEarlierThan(theirs)) ? own : theirs).copyTo(out);
+            if (order <= 0) {
+                own.advance();
             }
-            all.add(own.getKey(), kept);
+            if (order >= 0) {
+                theirs.advance();
+            }
         }
-        if (next != null) {
-            all.add(next.getKey(), next.getValue());
+        return new PatchedFields(out.putInt(0, count).flip());
+    }
+
+    private static Amendments.Field fieldIn(ByteBuffer in) {
+        return new Amendments.Field(in.getLong(), in.getInt(), Amendments.bytes(in));
+    }
+
+    /** At one name and its field, by their places in the cell's array. */
+    private static final class Cursor {
+        private final byte[] array;
+        private final ByteBuffer all;
+        private int start;
+        private int nameStart;
+        private int nameEnd;
+        private int end;
+
+        Cursor(ByteBuffer fields) {
+            array = fields.array();
+            all = ByteBuffer.wrap(array, 0, fields.arrayOffset() + fields.limit());
+            end = fields.arrayOffset() + Integer.BYTES;
+            advance();
         }
-        others.forEachRemaining(it -> all.add(it.getKey(), it.getValue()));
-        return all.build();
+
+        boolean isAtEnd() {
+            return start == all.limit();
+        }
+
+        void advance() {
+            start = end;
+            if (!isAtEnd()) {
+                nameStart = start + Integer.BYTES;
+                nameEnd = endOfBytesAt(start);
+                end = endOfBytesAt(nameEnd + Long.BYTES + Integer.BYTES);
+            }
+        }
+
+        private int endOfBytesAt(int place) {
+            int length = all.getInt(place);
+            return Objects.checkFromIndexSize(place + Integer.BYTES, length, all.limit()) + length;
+        }
+
+        /** As strings, whose order differs from that of their UTF-8 only from U+E000 on. */
+        int compareName(Cursor other) {
+            int length = nameEnd - nameStart;
+            int otherLength = other.nameEnd - other.nameStart;
+            int at = Arrays.mismatch(array, nameStart, nameEnd, other.array, other.nameStart, other.nameEnd);
+            if (at < 0 || at == Math.min(length, otherLength)) {
+                return length - otherLength;
+            }
+            return rankOf(array[nameStart + at]) - rankOf(other.array[other.nameStart + at]);
+        }
+
+        /** U+E000 to U+FFFF begin with these two bytes, and come after all pairs of surrogates. */
+        private static int rankOf(byte first) {
+            int value = Byte.toUnsignedInt(first);
+            return value == 0xEE || value == 0xEF ? value + 0x100 : value;
+        }
+
+        boolean isNoEarlierThan(Cursor other) {
+            if (Arrays.equals(array, nameEnd, end, other.array, other.nameEnd, other.end)) {
+                return true;
+            }
+            return Amendments.Field.ORDER.compare(field(), other.field()) >= 0;
+        }
+
+        private Amendments.Field field() {
+            return fieldIn(all.duplicate().position(nameEnd));
+        }
+
+        void copyTo(ByteBuffer out) {
+            out.put(array, start, end - start);
+        }
     }
 
     ByteBuffer bytes() {
@@ -82,9 +150,7 @@ public final class PatchedFields extends AbstractMap<String, Amendments.Field> {
 
                     @Override
                     public Entry<String, Amendments.Field> next() {
-                        return Map.entry(
-                                new String(Amendments.bytes(in), UTF_8),
-                                new Amendments.Field(in.getLong(), in.getInt(), Amendments.bytes(in)));
+                        return Map.entry(new String(Amendments.bytes(in), UTF_8), fieldIn(in));
                     }
                 };
             }
