@@ -67,6 +67,16 @@ class ControlScriptTest {
     }
 
     @Test
+    void itStartsNothingOnTheJarsOfTwoReleases() throws Exception {
+        Path jars = Files.createDirectories(dir.resolve("lib"));
+        Files.createFile(jars.resolve("decant-cli-0.5.0.jar"));
+        Files.createFile(jars.resolve("decant-cli-0.6.0.jar"));
+
+        assertThat(control("start").code()).isOne();
+        assertThat(dir.resolve("node.pid")).doesNotExist();
+    }
+
+    @Test
     void soItDoesIfThePathEndsInASlash() throws Exception {
         render(dir + "/", "node storage 1");
         Process node = new ProcessBuilder("bash", "-c", "read", "@" + dir.resolve("node/java.args")).start();
