@@ -9,6 +9,6 @@
 | A request at an added site's server, in a run with only cuts and lag | Excused for as long as that server did not serve | For at most one look at the sites, and 2 s, after the site's first server. A conditional write that fails there must succeed at the server that answered its read |
 | The rows that one step loads | Unchecked | Two pages of large rows, beside the two largest. What a scan passes does not count |
 
-`LargestRowsTest` reaches the last bound, and failed once a change was allowed 200 pages. Seeds 1 to 400 broke none of these checks.
+`LargestRowsTest` reaches the last bound, and failed once a change was allowed 200 pages. Seeds 1 to 400 broke none of these checks, though two failed by [3200](3200-a-mirror-that-nobody-owned.md) and [3320](3320-a-guests-lease-ended-as-it-was-taken.md).
 
-**Not done.** `InvariantChecker.least` does not know that servers refuse a quorum which fails its proof. That makes it too strict, and not lax, so it stays until a seed shows such an alarm. `reservation-overtaken` is decided in `server/`, which is not simulated.
+**Not done.** `InvariantChecker.least` does not know that servers refuse a quorum which fails its proof. That makes it too strict, and not lax, so it stays until a seed shows such an alarm. `reservation-overtaken` is decided in `server/`, which is not simulated. `DocumentWritesTest` instead sends random reserved batches of puts and patches three times, with no rival, and none may be refused. It leaves out a batch's gets.

@@ -16,6 +16,7 @@ import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.LostWrites;
 import dev.decant.protocol.documents.NotYet;
@@ -54,6 +55,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -301,6 +303,40 @@ class DocumentWritesTest {
 
             assertThat(second).isGreaterThan(world.await(first));
         }
+    }
+
+    /** Only a rival may overtake a reservation: no earlier op of its batch, no other try of that batch, and no clock. */
+    @Test
+    void noTryOfAReservedBatchIsOvertakenWithoutARival() {
+        Random random = new Random(1);
+        List<WriteRequest> kinds = List.of(
+                WriteRequest.plain(DOCUMENT),
+                new WriteRequest(Change.Kind.PATCH, Condition.ALWAYS, "{\"a\":1}".getBytes(UTF_8), Optional.empty()));
+        world.await(one.write(TABLE, KEY, DOCUMENT, null, () -> true));
+        for (int batches = 0; batches < 30; batches++) {
+            DocumentWrites reserver = random.nextBoolean() ? one : two;
+            Map<String, WriteRequest> batch = new LinkedHashMap<>();
+            for (long latest = 0; batch.size() < 4; ) {
+                Documents.Reservation next = world.await(reserver.documents().reserve(TABLE, KEY, latest));
+                latest = next.version().micros();
+                batch.put(world.await(reserver.sign(next)), kinds.get(random.nextInt(kinds.size())));
+            }
+
+            List<List<String>> atOnce = world.await(Async.map(List.of(one, two), server -> send(server, batch)));
+
+            assertThat(atOnce).containsOnly(world.await(send(reserver, batch)));
+        }
+    }
+
+    private static CompletableFuture<List<String>> send(DocumentWrites server, Map<String, WriteRequest> batch) {
+        WriteOrder order = new WriteOrder();
+        List<String> versions = new ArrayList<>();
+        return Async.forEach(
+                        List.copyOf(batch.entrySet()),
+                        1,
+                        op -> server.write(TABLE, KEY, op.getValue(), op.getKey(), () -> true, order)
+                                .thenAccept(versions::add))
+                .thenApply(written -> versions);
     }
 
     @Test
