@@ -10,4 +10,4 @@
 
 **Cost.** On a small heap, a clone does not read while it writes, and writes some rows twice. Each still has a page beyond the bound. Not measured.
 
-**Test.** `CloneTest.itTakesNoMore…` failed before.
+**Test.** `CloneTest.itTakesNoMore…` failed before. The case and its control with a pause pass now.
