@@ -5,7 +5,7 @@
 | check | before | now |
 | --- | --- | --- |
 | The operator's `give-up` | Whenever a group with a dead node lacked a quorum | Not in a site where two seats of such a group have had no reboot, lost disk or removal. That stall fails the run |
-| A needless file in `doubted/` | Excused on a removed node, and on one that had ever lost a disk | Excused only if the files that were lost or put back had that very write, or on a removed node after a later copy's erasure, as in `a-removed-node-returns-after-an-erasure` |
+| A needless file in `doubted/` | Excused on a removed node, and on one that had ever lost a disk | Excused only on a replica that has lost a disk, if a lost disk of its group had that very write, or on a removed node after a later copy's erasure, as in `a-removed-node-returns-after-an-erasure` |
 | A request at an added site's server, in a run with only cuts and lag | Excused for as long as that server did not serve | For at most one look at the sites, and 2 s, after the site's first server. A conditional write that fails there must succeed at the server that answered its read |
 | The rows that one step loads | Unchecked | Two pages of large rows, beside the two largest. What a scan passes does not count |
 

@@ -79,7 +79,15 @@ final class PurgedWrites implements Trios.Listener {
                 .map(it -> Shard.of(it, key.hash()))
                 .findAny()
                 .orElseThrow();
-        return node.drive().folders().stream().anyMatch(it -> it.wasLostWith(shard, key, write))
+        List<Member> replicas = world.nodes().trios().all().stream()
+                .filter(it -> it.group() == shard.group())
+                .flatMap(it -> it.members().stream())
+                .toList();
+        // A replica that has lost its seal takes the row from another's old disk.
+        return (replicas.stream()
+                                .anyMatch(it ->
+                                        it.node().equals(node) && it.folder().replacements() > 0)
+                        && replicas.stream().anyMatch(it -> it.folder().wasLostWith(shard, key, write)))
                 || checker.erasures().hasEndedWithout(node, shard);
     }
 
