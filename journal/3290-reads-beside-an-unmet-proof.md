@@ -20,3 +20,4 @@ A document from below the markers' floor that the shard lacks still gets 503 unt
 
 **Tests.** `two-drains-amid-a-switch` and the table's first two stories failed before. `old-disks-are-read-beside-the-old-copy` is new.
 The story `old-disks-at-the-switch` and the case `old-disks-after-a-switch` expected 503 where the right document now comes. They now stop the old copy's nodes for that read, and still expect it.
+`a-hold-keeps-a-switched-table-shut` now also waits for `promotedEverywhere`, as its read no longer needs the carry.

@@ -25,4 +25,5 @@ probe('a-hold-keeps-a-switched-table-shut', async () => {
   await start(target);
   let read;
   await until(90, '', async () => (read = await call(east, 'GET', `${path}/docs/k1`)).status === 200).catch(() => promise(false, `a read still gets ${read.text}`));
+  await until(90, '', async () => (await call(east, 'GET', move)).json.promotedEverywhere).catch(() => promise(false, 'reads still need the old copy'));
 });

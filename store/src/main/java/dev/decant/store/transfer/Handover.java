@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -144,17 +143,12 @@ final class Handover {
     }
 
     /**
-     * A shard that was never filled here, as in a new site, has logged its whole past. Feeds would report all of that again. And a marker
-     * that the keeper has from its fill would be logged, so that a collection under way would have to keep it.
+     * A shard that was never filled here, as in a new site, has logged its whole past. Feeds would report all of that again. And a late
+     * carry would have the keeper log the markers from its fill, which a collection under way would then have to keep.
      */
     private CompletableFuture<Void> writeLogged(List<Row> rows) {
         boolean wasNeverFilled = snapshot.shard(carry.from()).table().isEmpty();
-        Predicate<Row> isCompared = row -> wasNeverFilled
-                || row.isRootedUpTo(doubtedUpTo)
-                || (row.isMarkerUpTo(Long.MAX_VALUE) && !carry.forQuorum());
-        return write(rows.stream().filter(isCompared.negate()).toList())
-                .thenCompose(written ->
-                        writeIfLacking(rows.stream().filter(isCompared).toList()));
+        return wasNeverFilled || !carry.forQuorum() ? writeIfLacking(rows) : write(rows);
     }
 
     CompletableFuture<Void> whatIsLacking() {
