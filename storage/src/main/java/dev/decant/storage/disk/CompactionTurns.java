@@ -1,27 +1,42 @@
 package dev.decant.storage.disk;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says which disks have the room to compact. Nobody knows beforehand how much a compaction will write, so all are halted once
  * the room is nearly gone, which deletes what they wrote. For a while they then take turns, or they would only meet again.
+ * Those that are far behind go first, since their writes would soon be stopped.
  */
 final class CompactionTurns<D> {
     static final long LEAST_ROOM_BYTES = 16 << 20;
     static final int LOOKS_OF_A_REST = 20;
     static final int LOOKS_IN_TURNS = 1200;
 
+    /** They wait for their ordinary turns, or one that never fits would keep the others from making room. */
+    private final Set<D> foundNoRoom = new HashSet<>();
+
     private int looksSinceShortage = LOOKS_IN_TURNS;
     private int turns;
     private @Nullable D turn;
 
     /** One thread calls it, twice a second. */
-    void look(long usableBytes, List<D> disks, Predicate<D> isCompacting) {
+    void look(long usableBytes, List<D> disks, Set<D> farBehind, Predicate<D> isCompacting) {
         looksSinceShortage = usableBytes < LEAST_ROOM_BYTES ? 0 : Math.min(LOOKS_IN_TURNS, looksSinceShortage + 1);
+        if (looksSinceShortage == 0 && turn != null) {
+            foundNoRoom.add(turn);
+        }
+        foundNoRoom.retainAll(farBehind);
+        List<D> urgent = disks.stream()
+                .filter(it -> farBehind.contains(it) && !foundNoRoom.contains(it))
+                .toList();
         if (looksSinceShortage < LOOKS_OF_A_REST || !isShort() || disks.isEmpty()) {
             turn = null;
+        } else if (!urgent.isEmpty()) {
+            turn = turn != null && urgent.contains(turn) ? turn : urgent.get(0);
         } else if (turn == null || !disks.contains(turn) || !isCompacting.test(turn)) {
             turns = (turns + 1) % disks.size();
             turn = disks.get(turns);

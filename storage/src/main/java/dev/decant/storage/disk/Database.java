@@ -196,14 +196,11 @@ final class Database {
     }
 
     void release(Snapshot snapshot) {
-        users.incrementAndGet();
-        try {
-            if (!isClosed && snapshots.remove(snapshot)) {
+        unlessClosed(() -> {
+            if (snapshots.remove(snapshot)) {
                 rocks.releaseSnapshot(snapshot);
             }
-        } finally {
-            users.decrementAndGet();
-        }
+        });
     }
 
     /** Moves all that is in the write buffers into files, and waits for that. */
@@ -221,6 +218,23 @@ final class Database {
                 it.flush(now.setWaitForFlush(waits).setAllowWriteStall(true), handles);
             }
         });
+    }
+
+    /** Fails a write that RocksDB has stopped until a compaction, which a failed database may never get. It may block. */
+    void endStoppedWrite() {
+        unlessClosed(() -> rocks.cancelAllBackgroundWork(false));
+    }
+
+    /** Unlike {@link #use}, also after a failure. */
+    private void unlessClosed(Runnable call) {
+        users.incrementAndGet();
+        try {
+            if (!isClosed) {
+                call.run();
+            }
+        } finally {
+            users.decrementAndGet();
+        }
     }
 
     /** Blocks until all uses have ended. */

@@ -2,7 +2,9 @@ package dev.decant.storage.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.budget.Pools;
 import dev.decant.os.ShortSlices;
+import dev.decant.protocol.support.Bugs;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskFailure;
 import java.io.IOException;
@@ -125,6 +127,10 @@ final class SyncWriter {
         lookedAt = now;
         if (++looksAtIt == LOOKS_AT_A_STALL) {
             database.fail(Failures.passing("a write to " + database.folder() + " does not end"));
+            // The closing waits for that write. This thread watches all disks, so it must not wait for one that hangs.
+            Pools.named("disk-stop")
+                    .newThread(Bugs.guarded(database::endStoppedWrite))
+                    .start();
         }
     }
 

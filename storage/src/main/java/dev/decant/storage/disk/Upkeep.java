@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -60,7 +61,7 @@ final class Upkeep implements AutoCloseable {
     private final Room room;
     private final NoteFile note;
     private final List<ScheduledExecutorService> timers = new CopyOnWriteArrayList<>();
-    private final Set<RocksDisk> halted = new HashSet<>();
+    private final Set<RocksDisk> halted = ConcurrentHashMap.newKeySet();
     private final CompactionTurns<RocksDisk> turns = new CompactionTurns<>();
     private Duration gatePatience = REACHES_GATE_WITHIN;
     private int looksDeferred;
@@ -147,7 +148,8 @@ final class Upkeep implements AutoCloseable {
     void reclaim() {
         boolean isPatient = isPatient();
         forEachDisk(disk -> disk.reclaimer().reclaim(budget::isHeld, isPatient));
-        forEachDisk(disk -> disk.eraser().work(budget::isHeld));
+        // Each try flushes, and on a halted disk those files would pile up until RocksDB stops all writes.
+        forEachDisk(disk -> disk.eraser().work(() -> budget.isHeld() || halted.contains(disk)));
         forEachDisk(disk -> disk.smallFiles().merge(budget::isHeld));
         long nodeBytes = room.space().usedBytes();
         forEachDisk(disk -> disk.scrubber().checkIfDue(System.nanoTime(), nodeBytes, budget::isHeld));
@@ -195,7 +197,6 @@ final class Upkeep implements AutoCloseable {
         boolean isDeferred = looksDeferred > 0;
         looksDeferred = Math.max(0, looksDeferred - 1);
         room.measure();
-        turns.look(room.usableBytes(), List.copyOf(disks), disk -> disk.isTidying() || running(disk) > 0);
         halted.removeIf(RocksDisk::isClosing);
         Set<RocksDisk> farBehind = new HashSet<>();
         boolean isPatient = isPatient();
@@ -206,6 +207,7 @@ final class Upkeep implements AutoCloseable {
                 }
             });
         }
+        turns.look(room.usableBytes(), List.copyOf(disks), farBehind, disk -> usesItsTurn(disk, isPatient));
         // An abort throws a compaction's work away, so between short holds a long one would never end. But one that
         // stands still keeps its thread and its files, which another may need.
         boolean standsStill = isHeld && farBehind.isEmpty() && !turns.isShort();
@@ -223,6 +225,12 @@ final class Upkeep implements AutoCloseable {
         boolean crawls = isDeferred && disks.stream().noneMatch(RocksDisk::isTidying);
         double cores = crawls ? 0 : budget.cores() * (budget.isFilling() ? PART_BESIDE_FILLS : 1);
         setPace(farBehind.isEmpty() ? (long) (cores * 1e9 / NANOS_PER_BYTE) : RocksEngine.FULL_PACE);
+    }
+
+    private static boolean usesItsTurn(RocksDisk disk, boolean isPatient) {
+        return running(disk) > 0
+                || disk.eraser().isBusy()
+                || (isPatient ? disk.reclaimer().hasDue() : disk.reclaimer().isBusy());
     }
 
     /** It writes no more than it reads, so at half of the room each second it is halted before it has filled the disk. */

@@ -2,7 +2,9 @@ package dev.decant.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CompactionTurnsTest {
@@ -10,6 +12,7 @@ class CompactionTurnsTest {
     private static final long ROOM = CompactionTurns.LEAST_ROOM_BYTES;
 
     private final CompactionTurns<String> turns = new CompactionTurns<>();
+    private final Set<String> farBehind = new HashSet<>();
 
     @Test
     void compactionsThatTookTheLastRoomTogetherGoOnOneAtATime() {
@@ -34,10 +37,32 @@ class CompactionTurnsTest {
                 .isNotEqualTo(first);
     }
 
+    @Test
+    void oneThatIsFarBehindTakesTheTurn() {
+        after(1, 0, true);
+        assertThat(after(CompactionTurns.LOOKS_OF_A_REST, ROOM, true)).containsExactly("b");
+
+        farBehind.add("a");
+
+        assertThat(after(1, ROOM, true)).containsExactly("a");
+    }
+
+    @Test
+    void oneThatIsFarBehindAndFindsNoRoomGivesWayToo() {
+        farBehind.add("a");
+        after(1, 0, true);
+        assertThat(after(CompactionTurns.LOOKS_OF_A_REST, ROOM, true)).containsExactly("a");
+
+        after(1, 0, true);
+
+        assertThat(after(2 * CompactionTurns.LOOKS_OF_A_REST, ROOM, true)).containsExactly("b");
+        assertThat(after(1, ROOM, false)).containsExactly("a");
+    }
+
     /** Gives those that may then compact. */
     private List<String> after(int looks, long usableBytes, boolean isCompacting) {
         for (int look = 0; look < looks; look++) {
-            turns.look(usableBytes, DISKS, disk -> isCompacting);
+            turns.look(usableBytes, DISKS, farBehind, disk -> isCompacting);
         }
         return DISKS.stream().filter(turns::allows).toList();
     }

@@ -136,6 +136,23 @@ class FileEraserTest {
     }
 
     @Test
+    void anErasureAddsNoFilesWhileCompactionIsHalted() throws Exception {
+        machine.isHeld = true;
+        machine.disks.upkeep().paceCompaction();
+        machine.isHeld = false;
+        deleteTheSecret();
+        List<Path> before = machine.files(".*sst");
+
+        CompletableFuture<Void> erased = disk.erase(RANGES);
+        machine.disks.upkeep().reclaim();
+        assertThat(machine.files(".*sst")).isEqualTo(before);
+
+        machine.disks.upkeep().paceCompaction();
+        finish(erased);
+        assertThat(kindsWithTheSecret()).isEmpty();
+    }
+
+    @Test
     void anErasureFailsIfItsDiskIsClosedFirst() {
         CompletableFuture<Void> erased = disk.erase(RANGES);
         await(disk.close());

@@ -327,6 +327,29 @@ class RocksDisksTest {
     }
 
     @Test
+    void aDiskWhoseWritesRocksDbHasStoppedClosesAndOpensAgain() throws Exception {
+        RocksDisk disk = machine.open();
+        machine.isHeld = true;
+        machine.disks.upkeep().paceCompaction();
+        for (int i = 0; i < 3 * RocksEngine.FAR_BEHIND_FILES; i++) {
+            await(disk.write(Rows.put("a", "confirmed")));
+            disk.database().flush();
+        }
+        CompletableFuture<Void> stopped = disk.write(Rows.put("b", "stopped"));
+        while (!machine.failure.isDone()) {
+            disk.lookForStall();
+            Thread.sleep(1);
+        }
+
+        disk.close().get();
+
+        assertThatThrownBy(() -> await(stopped)).isInstanceOf(DiskFailure.class);
+        RocksDisk again = machine.open();
+        await(again.write(Rows.put("c", "later")));
+        assertThat(Rows.in(again)).containsOnlyKeys("a", "c");
+    }
+
+    @Test
     void spaceComesBackOnceNoHoldOrSnapshotIsInTheWayAlsoAfterARestart() {
         RocksDisk disk = machine.open();
         await(disk.ingest(List.of(disk.stage(Rows.entries("a", 1000)))));
