@@ -250,18 +250,18 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
             String table, TableIncarnation incarnation, Storage old, Storage keeper, String site) {
         return forEachRemainingShard(
                 old,
-                shard -> replicas.answering(site, shard)
-                        .thenCompose(answers -> Async.map(
-                                answers,
-                                it -> carryLate(
-                                        it.from(),
-                                        shard,
-                                        table,
-                                        keeper,
-                                        sieveOf(table, incarnation),
-                                        site,
-                                        false,
-                                        WorkPriority.REPAIR))));
+                shard -> replicas.atEachAnswering(
+                        site,
+                        shard,
+                        holder -> carryLate(
+                                holder,
+                                shard,
+                                table,
+                                keeper,
+                                sieveOf(table, incarnation),
+                                site,
+                                false,
+                                WorkPriority.REPAIR)));
     }
 
     /** The same in this site, but it fails unless a quorum has carried. Clients wait for it, so it goes on in a hold. */
@@ -330,8 +330,8 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
     }
 
     /**
-     * For the replicas that answer. Their seals reach the others through the logs, and {@link GroupTidier} purges those when they
-     * return.
+     * For the replicas that answer and can do it, of which one is enough. Their seals reach the others through the logs, and
+     * {@link GroupTidier} purges those later.
      *
      * @param keeper absent for a deleted table
      */
@@ -343,9 +343,11 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                         ? Async.done()
                         : forEachShard(
                                 storage,
-                                shard -> replicas.answering(replicas.site(), shard)
-                                        .thenCompose(answers -> Async.map(
-                                                answers, it -> purge(it.from(), shard, keeper, sieve, wanted)))));
+                                shard -> replicas.atEachAnswering(
+                                        replicas.site(),
+                                        shard,
+                                        purged -> !purged.isEmpty() && wanted.getAsBoolean(),
+                                        holder -> purge(holder, shard, keeper, sieve, wanted))));
     }
 
     CompletableFuture<Outcome> purge(

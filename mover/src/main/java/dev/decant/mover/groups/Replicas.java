@@ -15,6 +15,7 @@ import dev.decant.store.transfer.Errands;
 import dev.decant.store.transfer.MarkReader;
 import dev.decant.store.transfer.MarkReader.Mark;
 import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Finds replicas for a mover's errands. What it remembers of them only saves time. */
@@ -180,6 +183,41 @@ public final class Replicas {
                                         .toList();
                             });
                 }));
+    }
+
+    /** Has each replica that answers do the work. It may fail at some, if a voting quorum has done it. */
+    CompletableFuture<Void> atEachAnswering(String site, Shard shard, Function<Holder, CompletableFuture<?>> work) {
+        return group(shard.group())
+                .thenCompose(group -> atEachAnswering(
+                        site,
+                        shard,
+                        done -> done.stream().filter(it -> it.voice().voting()).count() >= group.quorum(),
+                        work));
+    }
+
+    /**
+     * A replica may answer and yet be unable to work, as when it is full or reaches no neighbour. It must hold up no more than a dead one.
+     *
+     * @param areEnough is asked of those that have done the work, if any other has failed
+     */
+    CompletableFuture<Void> atEachAnswering(
+            String site,
+            Shard shard,
+            Predicate<List<Answer<Mark>>> areEnough,
+            Function<Holder, CompletableFuture<?>> work) {
+        List<Answer<Mark>> done = new ArrayList<>();
+        List<Throwable> failures = new ArrayList<>();
+        return answering(site, shard)
+                .thenCompose(answers -> Async.map(
+                        answers,
+                        it -> work.apply(it.from())
+                                .handle((result, failure) -> failure == null ? done.add(it) : failures.add(failure))))
+                .thenCompose(ended -> {
+                    failures.forEach(it -> PeriodicTask.reportIfBug(store.events(), shard.toString(), it));
+                    return failures.isEmpty() || areEnough.test(done)
+                            ? Async.done()
+                            : CompletableFuture.failedFuture(failures.get(0));
+                });
     }
 
     private CompletableFuture<Optional<Answer<Mark>>> markOf(Holder holder, Shard shard) {

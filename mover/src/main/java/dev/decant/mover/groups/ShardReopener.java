@@ -121,9 +121,9 @@ public record ShardReopener(Replicas replicas, Settings settings, Catalog catalo
 
     private CompletableFuture<Void> open(String table, Shard shard) {
         TransferCalls.Open open = new TransferCalls.Open(shard, table);
-        return replicas.answering(settings.site(), shard)
-                .thenCompose(answers -> Async.map(
-                        answers, it -> replicas.errands().run(it.from(), TransferCalls.REOPEN, open, () -> true)))
-                .thenAccept(opened -> {});
+        return replicas.atEachAnswering(
+                settings.site(),
+                shard,
+                holder -> replicas.errands().run(holder, TransferCalls.REOPEN, open, () -> true));
     }
 }
