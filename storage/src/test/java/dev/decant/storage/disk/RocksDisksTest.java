@@ -335,6 +335,9 @@ class RocksDisksTest {
             await(disk.write(Rows.put("a", "confirmed")));
             disk.database().flush();
         }
+        while (disk.database().use(rocks -> rocks.getLongProperty("rocksdb.is-write-stopped")) == 0) {
+            Thread.sleep(1);
+        }
         CompletableFuture<Void> stopped = disk.write(Rows.put("b", "stopped"));
         while (!machine.failure.isDone()) {
             disk.lookForStall();
