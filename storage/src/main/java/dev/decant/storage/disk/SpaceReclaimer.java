@@ -16,11 +16,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileMetaData;
 
@@ -46,6 +46,11 @@ final class SpaceReclaimer {
 
     /** Writers wait while ranges are checked and their files dropped. */
     private static final int RANGES_DROPPED_AT_ONCE = 8;
+
+    private static final Duration WAIT_FOR_SNAPSHOTS = Duration.ofMillis(500);
+
+    /** It rises with each new write buffer, flush, ingest and compaction. */
+    private static final String FILES_VERSION = "rocksdb.current-super-version-number";
 
     /** Beyond these, ranges are left to ordinary compaction. */
     private static final int MOST_RANGES = 20_000;
@@ -158,32 +163,66 @@ final class SpaceReclaimer {
             List<KeyRange> some = large.subList(first, Math.min(large.size(), first + RANGES_DROPPED_AT_ONCE)).stream()
                     .filter(this::hasNoRows)
                     .toList();
-            // The files are unlinked by this thread, afterwards, so that writers do not wait for that.
-            database.run(RocksDB::disableFileDeletions);
-            writer.alone(rocks -> dropIfEmpty(rocks, database.handle(column), some))
-                    .join();
-            database.run(RocksDB::enableFileDeletions);
+            if (!dropIfEmpty(database.handle(column), some)) {
+                return;
+            }
         }
     }
 
     /**
-     * Dropping a file takes no heed of what is in it. So no write may come between the check that the range is empty and the
-     * drop. And the file may hold the very deletion, without which older rows would come back, so that is written again.
+     * Dropping a file takes no heed of what is in it, nor of snapshots. And the file may hold the very deletion, without which
+     * older rows would come back. So an empty range is deleted again, and its files are dropped only while that deletion is in
+     * no file, and newer than all of them, and every snapshot sees it. Else they are left to compaction.
+     *
+     * @return false if a snapshot is in the way
      */
-    private void dropIfEmpty(RocksDB rocks, ColumnFamilyHandle handle, List<KeyRange> ranges) throws RocksDBException {
-        List<KeyRange> empty = ranges.stream().filter(this::hasNoRows).toList();
-        if (empty.isEmpty()) {
-            return;
+    private boolean dropIfEmpty(ColumnFamilyHandle handle, List<KeyRange> ranges) {
+        var deletion = new Object() {
+            List<KeyRange> empty = List.of();
+            long filesVersion;
+            long sequence;
+        };
+        writer.alone(rocks -> {
+                    deletion.empty = ranges.stream().filter(this::hasNoRows).toList();
+                    if (!deletion.empty.isEmpty()) {
+                        deletion.filesVersion = rocks.getLongProperty(handle, FILES_VERSION);
+                        writer.commit(rocks, batch -> {
+                            for (KeyRange range : deletion.empty) {
+                                batch.deleteRange(handle, range.from(), range.to());
+                            }
+                        });
+                        deletion.sequence = rocks.getLatestSequenceNumber();
+                    }
+                })
+                .join();
+        if (!awaitSnapshotsBefore(deletion.sequence)) {
+            return false;
         }
-        writer.commit(rocks, batch -> {
-            for (KeyRange range : empty) {
-                batch.deleteRange(handle, range.from(), range.to());
+        List<byte[]> bounds = deletion.empty.stream()
+                .flatMap(it -> Stream.of(it.from(), it.to()))
+                .toList();
+        // The files are unlinked by this thread, afterwards, so that writers do not wait for that.
+        database.run(RocksDB::disableFileDeletions);
+        writer.alone(rocks -> {
+                    if (!bounds.isEmpty() && rocks.getLongProperty(handle, FILES_VERSION) == deletion.filesVersion) {
+                        rocks.deleteFilesInRanges(handle, bounds, false);
+                    }
+                })
+                .join();
+        database.run(RocksDB::enableFileDeletions);
+        return true;
+    }
+
+    /** Only as long as those of requests last. False if one is left. */
+    private boolean awaitSnapshotsBefore(long sequence) {
+        long began = System.nanoTime();
+        while (database.oldestSnapshot() < sequence) {
+            if (System.nanoTime() - began > WAIT_FOR_SNAPSHOTS.toNanos()) {
+                return false;
             }
-        });
-        rocks.deleteFilesInRanges(
-                handle,
-                empty.stream().flatMap(it -> Stream.of(it.from(), it.to())).toList(),
-                false);
+            LockSupport.parkNanos(WAIT_FOR_SNAPSHOTS.toNanos() / 100);
+        }
+        return true;
     }
 
     private boolean hasNoRows(KeyRange range) {

@@ -38,7 +38,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompactionOptions;
 import org.rocksdb.Env;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Priority;
 
 @Timeout(300)
@@ -371,6 +373,52 @@ class RocksDisksTest {
         disk = machine.open();
         machine.disks.upkeep().reclaim();
         assertThat(rowBytes(disk)).isLessThan(10_000);
+    }
+
+    /** Compaction cuts a deletion where its files end, so a file inside the range can have the part that hides another's rows. */
+    @Test
+    void aSnapshotFromAfterAPurgeGetsNoRowBack() {
+        RocksDisk disk = machine.open();
+        var rows = disk.database().handle(Column.ROWS);
+        disk.database()
+                .run(rocks -> rocks.setOptions(
+                        rows,
+                        MutableColumnFamilyOptions.builder()
+                                .setDisableAutoCompactions(true)
+                                .build()));
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 1000)))));
+        await(disk.write(new DiskBatch().deleteRange(Column.ROWS, Rows.bytes("a000001"), Rows.bytes("b"))));
+        disk.database().flush();
+        disk.database().run(rocks -> {
+            var levels = rocks.getColumnFamilyMetaData(rows).levels();
+            List<String> flushed = List.of(levels.get(0).files().get(0).fileName());
+            try (CompactionOptions options = new CompactionOptions()) {
+                rocks.compactFiles(options, rows, flushed, levels.size() - 2, 0, null);
+            }
+        });
+        await(disk.write(new DiskBatch().deleteRange(Column.ROWS, Rows.bytes("b"), Rows.bytes("c"))));
+        disk.reclaim(Column.ROWS, Rows.bytes("a000001"), Rows.bytes("c"));
+
+        try (DiskSnapshot after = disk.snapshot()) {
+            machine.disks.upkeep().reclaim();
+            assertThat(Rows.in(after).size()).isEqualTo(1);
+            assertThat(rowBytes(disk)).isLessThan(10_000);
+        }
+    }
+
+    @Test
+    void aSnapshotBetweenTwoPurgesOfOneRangeKeepsItsRows() {
+        RocksDisk disk = machine.open();
+        purge(disk, "a", "b");
+        disk.database().flush();
+        await(disk.write(Rows.putAll(Rows.entries("a", 300))));
+        disk.database().run(rocks -> rocks.compactRange(disk.database().handle(Column.ROWS)));
+
+        try (DiskSnapshot between = disk.snapshot()) {
+            purge(disk, "a", "b");
+            machine.disks.upkeep().reclaim();
+            assertThat(Rows.in(between).size()).isEqualTo(300);
+        }
     }
 
     @Test
