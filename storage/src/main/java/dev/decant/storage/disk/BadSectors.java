@@ -3,15 +3,18 @@ package dev.decant.storage.disk;
 import dev.decant.store.port.DiskFailure;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Tells a bad sector from an error that passes. Opening a replica again cures only the second, so a file that keeps failing to
- * be read counts as damaged. A disk that has failed as a whole does not get that far: each opening first writes to it.
+ * be read counts as damaged. A disk that has failed as a whole does not get that far: each opening first writes to it, and reads others of its files.
  */
 final class BadSectors {
     static final int LEAST_FAILURES = 3;
@@ -47,7 +50,28 @@ final class BadSectors {
 
     /** For a file that was set aside, which is read again and again. */
     synchronized boolean keepsFailing(Path file, DiskFailure failure) {
-        return String.valueOf(failure.getMessage()).contains("Input/output error") && hasFailedOften(file.toString());
+        return isOfTheDevice(failure) && hasFailedOften(file.toString());
+    }
+
+    /** Before a folder is opened. While a disk reads nothing, its failures say nothing about any one file. It blocks. */
+    void excuseIfNothingReads(Supplier<List<TrialReads.Outcome>> trials) {
+        if (hasSuspects()) {
+            List<TrialReads.Outcome> outcomes = trials.get();
+            if (!outcomes.contains(TrialReads.Outcome.READ)
+                    && Collections.frequency(outcomes, TrialReads.Outcome.FAILED) > 1) {
+                synchronized (this) {
+                    byFile.clear();
+                }
+            }
+        }
+    }
+
+    private synchronized boolean hasSuspects() {
+        return !byFile.isEmpty();
+    }
+
+    static boolean isOfTheDevice(Exception error) {
+        return String.valueOf(error.getMessage()).contains("Input/output error");
     }
 
     private boolean hasFailedOften(String file) {

@@ -118,6 +118,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
             long cluster, ReplicaId replica, boolean cold, Consumer<DiskFailure> onFailure) {
         CompletableFuture<RocksDisk> opening = inTurn(replica, () -> {
             requireClosed(replica);
+            tryTheDisk();
             RocksDisk disk = openLocked(cluster, replica, cold);
             open.put(replica, disk);
             Async.detach(disk.closed().thenRun(() -> open.remove(replica, disk)));
@@ -132,6 +133,10 @@ public final class RocksDisks implements Disks, AutoCloseable {
                     }));
             return disk;
         });
+    }
+
+    private void tryTheDisk() {
+        badSectors.excuseIfNothingReads(() -> TrialReads.in(folder.resolve("replicas"), folder.resolve(ASIDE)));
     }
 
     private RocksDisk openLocked(long cluster, ReplicaId replica, boolean cold) throws IOException {
@@ -178,6 +183,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
     @Override
     public CompletableFuture<List<Remains>> remainsOf(long cluster, ReplicaId replica) {
         return inTurn(ASIDE, () -> {
+                    tryTheDisk();
                     Identity identity = Identity.ofReplica(cluster, replica);
                     List<Remains> all = new ArrayList<>();
                     long asideBytes = Folders.bytesIn(folder.resolve(ASIDE));

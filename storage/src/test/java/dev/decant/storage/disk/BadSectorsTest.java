@@ -2,7 +2,10 @@ package dev.decant.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.storage.disk.TrialReads.Outcome;
 import dev.decant.store.port.DiskFailure.Kind;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +35,29 @@ class BadSectorsTest {
             assertThat(judge("IOError: While appending to file: /data/9.log: Input/output error"))
                     .isEqualTo(Kind.PASSING);
         }
+    }
+
+    @Test
+    void aDiskThatReadsNothingIsNeverDamaged() {
+        assertThat(failAtThreeOpenings(Outcome.FAILED, Outcome.UNTRIED, Outcome.FAILED))
+                .containsOnly(Kind.PASSING);
+    }
+
+    @Test
+    void butAFileIsIfAnotherReadsOrNoOtherFails() {
+        assertThat(failAtThreeOpenings(Outcome.FAILED, Outcome.FAILED, Outcome.READ))
+                .endsWith(Kind.DAMAGED);
+        assertThat(failAtThreeOpenings(Outcome.FAILED, Outcome.UNTRIED)).endsWith(Kind.DAMAGED);
+    }
+
+    private List<Kind> failAtThreeOpenings(Outcome... trials) {
+        List<Kind> verdicts = new ArrayList<>();
+        for (int i = 0; i < BadSectors.LEAST_FAILURES; i++) {
+            nanos.addAndGet(BadSectors.LEAST_TIME.toNanos());
+            sectors.excuseIfNothingReads(() -> List.of(trials));
+            verdicts.add(failToRead("7.sst"));
+        }
+        return verdicts;
     }
 
     private Kind failToRead(String file) {
