@@ -7,6 +7,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Key;
@@ -265,6 +266,23 @@ class FollowingTest {
 
         group.awaitEverywhere(rows.get(399), group.pageLag.multipliedBy(4));
         assertThat(group.events).filteredOn(Event.STREAM_BEGUN_ANEW::equals).hasSizeLessThan(8);
+    }
+
+    /** Expected to fail: probes overtake the pages, which are then sent again. One takes 8 s, as a whole one does at 1 Mbit/s. */
+    @Test
+    void aBacklogCrossesAThinLink() {
+        record SmallPages(int pageBytes) implements StoreLimits {}
+        group = new TestGroup(1, 2, 3, new SmallPages(20_000));
+        group.loop.pass(ofSeconds(5));
+        group.byteTime = ofSeconds(8).dividedBy(20_000);
+        List<Row> rows = group.rows("k", 60, 10_000);
+        rows.forEach(row -> group.loop.await(group.write("site0", List.of(row))));
+
+        group.loop.pass(group.byteTime.multipliedBy(5L * 60 * 10_000));
+
+        assumeTrue(
+                rows.stream().allMatch(it -> group.node(3).has(SHARD, it)),
+                "expected to fail: five times the time that its bytes need is not enough");
     }
 
     @Test

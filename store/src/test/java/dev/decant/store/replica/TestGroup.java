@@ -62,6 +62,9 @@ final class TestGroup implements GroupViews {
     /** What a message of over 2 KB takes more between sites, as when its sender is overloaded. */
     Duration pageLag = Duration.ZERO;
 
+    /** Such messages also cross one after the other, and take this for each byte, as on a thin link. */
+    Duration byteTime = Duration.ZERO;
+
     boolean isCut;
     long farBytes;
     int calls;
@@ -69,6 +72,7 @@ final class TestGroup implements GroupViews {
     private final StoreLimits limits;
     private Group group;
     private long versions;
+    private long linkIsFreeAt;
 
     TestGroup(long seed, int sites, int seats, StoreLimits limits) {
         Bugs.reportThoseOfThisThreadTo(this::record);
@@ -149,7 +153,8 @@ final class TestGroup implements GroupViews {
             BiConsumer<byte[], Runnable> carry = (bytes, arrive) -> {
                 if (!(isFar && isCut) && !to.isSilent && !isSilent.getAsBoolean()) {
                     farBytes += isFar ? bytes.length : 0;
-                    Duration way = bytes.length > 2_000 ? lag.plus(pageLag) : lag;
+                    Duration way =
+                            isFar && bytes.length > 2_000 ? lag.plus(pageLag).plus(queue(bytes.length)) : lag;
                     loop.after(loop.moment().plus(isFar ? way : Duration.ZERO), arrive);
                 }
             };
@@ -162,6 +167,13 @@ final class TestGroup implements GroupViews {
             caller.after(timeout, () -> answer.completeExceptionally(new Unavailable("timed out")));
             return answer;
         };
+    }
+
+    private Duration queue(int bytes) {
+        Duration wait = byteTime.multipliedBy(bytes)
+                .plusNanos(Math.max(0, linkIsFreeAt - loop.now().toNanos()));
+        linkIsFreeAt = loop.now().toNanos() + wait.toNanos();
+        return wait;
     }
 
     private void record(Event event, String subject, String detail) {
