@@ -27,9 +27,9 @@ public record CollectionBoard(MetadataStore metadata, String target) {
         WIPED("wiped"),
         /** It has seen that all sites have. */
         ERASED("erased"),
-        /** It has found old markers in the table, or the table back on a copy that has them, so this move will never be erased. */
+        /** It has found old markers in the table, or the table has returned to the copy after an undoing, so this move will never be erased. */
         KEPT("kept"),
-        /** It has seen that only copies from before the move are left, so this move will never be erased. */
+        /** It has seen the table go back to a copy from before the move, so this move will never be erased. */
         UNDONE("undone");
 
         private final String word;

@@ -6,6 +6,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
@@ -212,7 +213,8 @@ public final class Erasures {
                         return closeAsUndone(job);
                     }
                     if (table.get().hasGoneBackBehind(target)) {
-                        return noteMarkersBack(job).thenCompose(noted -> areEarlierGone ? close(job) : Async.done());
+                        return noteUndone(ports.metadata(), settings.site(), table.get())
+                                .thenCompose(noted -> areEarlierGone ? close(job) : Async.done());
                     }
                     if (areEarlierGone) {
                         return erase(
@@ -311,7 +313,7 @@ public final class Erasures {
                                 .toList(),
                         later -> new CollectionBoard(ports.metadata(), later).read()))
                 .thenApply(boards -> boards.stream()
-                        .filter(it -> !it.has(Stage.UNDONE))
+                        .filter(it -> !it.has(Stage.UNDONE) || it.has(Stage.KEPT))
                         .reduce((earlier, later) -> later)
                         .map(latest -> {
                             if (!latest.hasEnded()) {
@@ -344,12 +346,29 @@ public final class Erasures {
                 .thenApply(hasKept -> hasKept ? Stage.KEPT : Stage.WIPED);
     }
 
-    /** They can now reach later copies, which this erasure does not cover. The orders that show it will be pruned. */
-    private CompletableFuture<Void> noteMarkersBack(Job job) {
-        CollectionBoard board = boardOf(job);
-        return board.read()
-                .thenCompose(
-                        read -> read.hasEnded() ? Async.done() : board.record(Stage.KEPT, settings.site(), job.floor));
+    /**
+     * Before the orders that show it are pruned. The markers of a collection that the table has gone back on can reach later copies,
+     * which its erasure does not cover.
+     */
+    static CompletableFuture<Void> noteUndone(MetadataStore metadata, String site, TableIncarnation table) {
+        return Async.forEach(
+                table.orders().stream()
+                        .map(OrderState::order)
+                        .filter(it -> it.collects()
+                                && it.target().filter(table::hasGoneBackBehind).isPresent())
+                        .toList(),
+                1,
+                move -> {
+                    Storage target = move.target().orElseThrow();
+                    CollectionBoard board = new CollectionBoard(metadata, target.id());
+                    List<Stage> stages =
+                            table.hasReturnedTo(target) ? List.of(Stage.KEPT, Stage.UNDONE) : List.of(Stage.UNDONE);
+                    return board.read()
+                            .thenCompose(read -> Async.forEach(
+                                    stages,
+                                    1,
+                                    it -> read.has(it) ? Async.done() : board.record(it, site, move.markerFloor())));
+                });
     }
 
     private CompletableFuture<Void> closeAsUndone(Job job) {

@@ -89,7 +89,9 @@ public final class GroupSteps implements StepWork {
                     // A creation that raced another is filled by the carry alone, since its target is live at once.
                     case MIRRORING ->
                         (task.order().kind() == Order.Kind.CREATION ? open(task) : recordDepartures(task, incarnation))
-                                .thenCompose(opened -> carry(task, incarnation, handovers))
+                                .thenCompose(
+                                        opened -> Erasures.noteUndone(ports.metadata(), settings.site(), incarnation))
+                                .thenCompose(noted -> carry(task, incarnation, handovers))
                                 .thenCompose(carried -> carryBack(task, incarnation));
                     case COPIED ->
                         settings.withEverySite(

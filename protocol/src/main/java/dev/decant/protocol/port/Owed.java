@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record Owed(String storage, String switchRank, long collected, List<Former> former) {
 
-    /** @param switchRank empty unless the site switched to it at its latest promotion */
+    /** @param switchRank empty unless the site has switched to it since it last became the primary */
     public record Former(Storage storage, String switchRank) {}
 
     /** Those that have all that is owed: back to the site's switch before this one, whose storage owes the rest in turn. */
