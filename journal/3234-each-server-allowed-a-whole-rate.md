@@ -14,6 +14,6 @@
 
 **Cost.** A write and a read of the site's catalog for each claim. A call waits for that at most 500 ms. A server with rated tokens reads the roster once a minute. Servers of earlier releases claim nothing, and allow the whole rate.
 
-**Open.** The first servers that a flood reaches find few claims, so its first burst is 1.5 seconds' worth on two servers, and grows with their number. To be exact, each call would need the catalog. `twoServersTogetherKeepToARateFromTheStart` is still expected to fail.
+**Open,** until [3415](3415-bursts-below-a-rate-got-429.md) changed what is saved up. The first servers that a flood reaches find few claims, so its first burst is 1.5 seconds' worth on two servers, and grows with their number. To be exact, each call would need the catalog. `twoServersTogetherKeepToARateFromTheStart` is still expected to fail.
 
 **Tests.** `TokenSharesTest`. Twenty servers that each took themselves for alone served 12,420 calls in 6 s at a rate of 100.

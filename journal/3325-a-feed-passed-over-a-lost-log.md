@@ -12,6 +12,6 @@
 
 **The cost,** not measured. For each source group, a move makes three more rounds of calls to its replicas, a read of the site's catalog and mostly a write. A feed's empty answer reads that partition.
 
-**What is left.** A feed that never catches up is not told. The row names no table, so after such a loss a feed of other tables expires too. Movers of earlier releases record nothing.
+**What is left.** The row names no table, so after such a loss a feed of other tables expires too. Movers of earlier releases record nothing.
 
 **The test** is the story `a-feeds-unread-log-is-lost-after-a-move`, which failed before. `FeedExpiry` now takes such a loss as a cause of a 410.

@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -51,6 +52,25 @@ class FeedsAndReplicasTest extends FeedSite {
 
         assertThat(Set.copyOf(given)).hasSize(3000);
         assertThat(given.size()).isLessThan(3700);
+    }
+
+    @Test
+    void aFeedThatNeverCatchesUpLearnsOfALostLog() {
+        Feed feed = feedOf("cold");
+        put("cold", "k", 1);
+        world.runFor(Duration.ofSeconds(30));
+        move("cold", "hot", false);
+        world.runFor(Duration.ofMinutes(2));
+        List<SimulatedNode> left = world.nodes().nodesOf("cold", 0);
+        left.forEach(SimulatedNode::empty);
+        left.forEach(SimulatedNode::restart);
+        world.runFor(Duration.ofMinutes(1));
+        IntStream.range(0, 500).forEach(key -> put("cold", "later" + key, 1));
+
+        assertThat(world.await(read(feed)).isCaughtUp()).isFalse();
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() -> world.await(read(feed))).hasMessageContaining("no longer reach back");
     }
 
     @Test

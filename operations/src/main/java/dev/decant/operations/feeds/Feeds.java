@@ -1,5 +1,6 @@
 package dev.decant.operations.feeds;
 
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** What clients do with this site's feeds. Any of its servers takes any call, and keeps nothing between calls that matters. */
 public final class Feeds {
     private static final int MOST = 1000;
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(10);
     private static final int GROUPS_AT_ONCE = 64;
 
     /** Among a feed's positions, it says that movers have recorded {@link Departures} for all of its life. Those of 0.3.0 did not. */
@@ -50,6 +52,11 @@ public final class Feeds {
 
     /** The groups whose logs did not answer the last call that read them. */
     private final Set<Long> silent = new HashSet<>();
+
+    /** The feeds whose logs have lately been looked for, and those that lacked one. */
+    private final Set<Long> lookedAt = new HashSet<>();
+
+    private final Set<Long> lacking = new HashSet<>();
 
     public Feeds(
             Ports ports, Limits limits, StoreClient client, Catalog catalog, Documents documents, LogEnds logEnds) {
@@ -268,8 +275,24 @@ public final class Feeds {
                                         .orElse(positions),
                                 after.isPresent())
                         .run(isWanted)
-                        .thenCompose(page -> (page.isCaughtUp() ? requireNoneLost(feed, positions) : Async.done())
+                        .thenCompose(page -> requireNoneLost(feed, positions, page.isCaughtUp())
                                 .thenApply(whole -> page)));
+    }
+
+    /** A busy feed may never catch up. Its pages wait for no silent group, so that look goes on beside them. */
+    private CompletableFuture<Void> requireNoneLost(Feed feed, List<FeedPosition> positions, boolean isCaughtUp) {
+        if (isCaughtUp || lacking.contains(feed.id())) {
+            return requireNoneLost(feed, positions);
+        }
+        if (lookedAt.add(feed.id())) {
+            Async.whenEnded(requireNoneLost(feed, positions), (whole, failure) -> {
+                if (failure != null && Async.cause(failure) instanceof RequestRefused) {
+                    lacking.add(feed.id());
+                }
+                loop.after(LOOK_EVERY, () -> lookedAt.remove(feed.id()));
+            });
+        }
+        return Async.done();
     }
 
     /** Logs that were lost with their disks leave no gap that a read would meet. */

@@ -5,19 +5,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one token may still spend on this server. A request is let in while anything is left, and its whole cost is taken
- * once that is known, so a large one leaves a debt. A second of its part can be saved up.
+ * once that is known, so a large one leaves a debt. A second of its rate can be saved up.
  */
 final class RateAllowance {
     /** A mover's cap may know nothing of a claim for so many exchanges. */
     private static final int EXCHANGES_OF_A_CLAIM = 3;
 
-    /** Or a few calls that meet by chance on one of many servers would each cost a claim. */
-    private static final int LEAST_SAVED = 4;
-
     private final int rate;
     private double cap;
     private double perSecond;
     private double balance;
+
+    /** What would be left had its part always been its cap. */
+    private double balanceAtCap;
+
     private long paidAt;
     private long countedSince;
     private long spent;
@@ -28,7 +29,8 @@ final class RateAllowance {
         this.rate = rate;
         this.cap = rate;
         this.perSecond = (double) rate / servers;
-        this.balance = mostSaved();
+        this.balance = rate;
+        this.balanceAtCap = rate;
         this.paidAt = now;
         this.countedSince = now;
     }
@@ -42,6 +44,7 @@ final class RateAllowance {
 
     void spend(long cost) {
         balance -= cost;
+        balanceAtCap -= cost;
         spent += cost;
     }
 
@@ -67,19 +70,21 @@ final class RateAllowance {
 
     boolean isHalfSpent(long now) {
         payUpTo(now);
-        return balance < mostSaved() / 2;
+        return balance < rate / 2.0;
     }
 
     /** Whether something would be left if a claim brought all that it can. */
     boolean couldHaveMore() {
-        return balance + cap - mostSaved() >= 1;
+        return balanceAtCap >= 1;
     }
 
     /** @param claims on how many servers the token has run out */
     void shareWith(int claims, long now) {
-        double before = mostSaved();
+        double before = perSecond;
         setPart((double) rate / claims, now);
-        balance += Math.max(0, mostSaved() - before);
+        if (perSecond > before) {
+            balance = Math.max(balance, Math.min(balanceAtCap, balanceAtCap / claims));
+        }
     }
 
     /**
@@ -102,12 +107,9 @@ final class RateAllowance {
         perSecond = Math.min(cap, wanted);
     }
 
-    private double mostSaved() {
-        return Math.max(perSecond, Math.min(LEAST_SAVED, Math.ceil(rate / 2.0)));
-    }
-
     private void payUpTo(long now) {
-        balance = Math.min(mostSaved(), balance + perSecond * (now - paidAt) / 1e9);
+        balance = Math.min(rate, balance + perSecond * (now - paidAt) / 1e9);
+        balanceAtCap = Math.min(rate, balanceAtCap + cap * (now - paidAt) / 1e9);
         paidAt = now;
     }
 }

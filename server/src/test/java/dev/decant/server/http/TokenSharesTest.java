@@ -70,13 +70,13 @@ class TokenSharesTest {
         assertThat(served(LIMITED, 1000)).isEqualTo(50);
     }
 
-    /** Expected to fail: the first has claimed a whole second's worth before the second hears of the token. */
+    /** Expected to fail: each has saved up a second's worth, and knows nothing of the other's calls. */
     @Test
     void twoServersTogetherKeepToARateFromTheStart() {
         int served = new Site(2)
                 .all.stream().mapToInt(it -> served(it, LIMITED, 1000)).sum();
 
-        assertThat(served).isBetween(100, 150);
+        assertThat(served).isBetween(100, 200);
         assumeTrue(served == 100, "expected to fail: the first burst is larger");
     }
 
@@ -84,7 +84,7 @@ class TokenSharesTest {
     void aFloodOnManyServersGetsAboutTheRateWithoutAMover() {
         Site site = new Site(20);
 
-        assertThat(site.flood(8)).isBetween(800, 1599);
+        assertThat(site.flood(8) - site.savedUp()).isBetween(800, 1599);
         assertThat(site.flood(8)).isBetween(780, 820);
     }
 
@@ -96,7 +96,18 @@ class TokenSharesTest {
         loop.pass(Duration.ofSeconds(2));
         site.settle();
 
-        assertThat(site.flood(6)).isBetween(600, 1300);
+        assertThat(site.flood(6) - site.savedUp()).isBetween(600, 1300);
+    }
+
+    @Test
+    void burstsBelowTheRateAreServedOnOneServerAfterAnother() {
+        Site site = new Site(3);
+
+        for (int burst = 0; burst < 12; burst++) {
+            assertThat(served(site.all.get(burst % 3), LIMITED, 80)).isEqualTo(80);
+            loop.pass(Duration.ofSeconds(3));
+            site.settle();
+        }
     }
 
     @Test
@@ -115,8 +126,8 @@ class TokenSharesTest {
         TokenShares one = site.all.get(0);
         served(one, LIMITED, 1000);
         site.settle();
-        loop.pass(Duration.ofSeconds(1));
-        assertThat(served(one, LIMITED, 1000)).isEqualTo(25);
+        loop.pass(Duration.ofSeconds(2));
+        assertThat(served(one, LIMITED, 1000)).isEqualTo(50);
 
         IntStream.range(0, 5).forEach(round -> site.settle());
         loop.pass(Duration.ofSeconds(1));
@@ -151,6 +162,10 @@ class TokenSharesTest {
                     }
                 }));
             }
+        }
+
+        int savedUp() {
+            return all.size() * 100;
         }
 
         void settle() {
