@@ -849,7 +849,7 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3011](3011-the-weakened-promises.md) The weakened promises.
 - [3012](3012-two-drains-amid-a-switch.md) Two drains amid a switch fail reads (open).
 - [3013](3013-reads-beside-an-unfilled-replica.md) Reads beside an unfilled replica reach feeds (open).
-- [3014](3014-a-retired-sites-mirror-is-never-erased.md) A retired site's mirror is never erased (open).
+- [3014](3014-a-retired-sites-mirror-is-never-erased.md) A retired site's mirror is never erased.
 - [3015](3015-what-the-further-fixes-cost.md) What the further fixes cost.
 - [3016](3016-tests-ran-an-earlier-versions-jars.md) Tests ran an earlier version's jars.
 - [3040](3040-feeds-of-earlier-releases-could-not-be-read.md) Feeds of earlier releases could not be read.
@@ -864,3 +864,62 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3110](3110-deleted-documents-stalled-an-erasure.md) Deleted documents were doubted, and stalled every erasure.
 - [3120](3120-a-paused-old-server-refused-reservations.md) A paused old server refused new reservations.
 - [3121](3121-a-mended-table-waits-in-a-feed.md) A mended table waits in a feed.
+- [3200](3200-a-mirror-that-nobody-owned.md) A mirror that nobody owned.
+- [3201](3201-a-compaction-kept-erased-rows.md) A compaction kept erased rows.
+- [3202](3202-a-reopened-source-hid-a-last-copy.md) A reopened source hid a last copy.
+- [3203](3203-a-folder-that-hid-its-end.md) A folder that hid its end passed for an older one.
+- [3204](3204-erased-documents-that-were-doubted.md) Three more ways to doubt a deleted document.
+- [3205](3205-a-full-disk-kept-its-folder.md) A full disk kept its folder for good.
+- [3206](3206-a-machine-knew-that-its-disk-was-old.md) A machine knew that its disk was old (K16, K19).
+- [3207](3207-two-gone-nodes.md) A group on two removed nodes waited for an operator (K48).
+- [3208](3208-a-reboot-amid-fills-played-again.md) A reboot amid fills, played again (K61).
+- [3209](3209-clones-ran-out-of-heap.md) Clones ran out of heap.
+- [3230](3230-a-new-successor-counted-as-a-lost-disk.md) A new successor counted as a lost disk.
+- [3231](3231-a-position-for-each-unreadable-table.md) A position for each unreadable table.
+- [3232](3232-a-backlog-came-once-from-each-replica.md) A backlog came once from each replica.
+- [3233](3233-an-unlogged-write-back.md) An unlogged write-back for an unfilled replica.
+- [3234](3234-each-server-allowed-a-whole-rate.md) Each server allowed a token's whole rate (K57).
+- [3235](3235-many-tokens-took-all-room.md) Many tokens took all of a server's room (K53), and what stays of K28, K49, K52 and K54.
+- [3236](3236-a-fix-that-is-left-for-early-expiry.md) A fix that is left for a feed's early 410 (W11).
+- [3260](3260-slow-calls-ended-a-lease.md) Slow calls to the catalog ended a lease (K41).
+- [3261](3261-a-death-beside-a-rejoined-replica.md) A death failed reads beside a replica that had joined anew (K38).
+- [3262](3262-a-drain-waited-for-a-moves-fill.md) A drain waited for a move's fill.
+- [3263](3263-a-healing-and-the-largest-merges.md) Clients beside a healing, and beside the largest merges (K51).
+- [3264](3264-futures-dropped-beside-nettys.md) Futures that were dropped beside Netty's.
+- [3265](3265-failures-that-were-blamed-on-load.md) Failures that were blamed on load (K72, K73, K77).
+- [3290](3290-reads-beside-an-unmet-proof.md) Reads failed while a switch's proof was unmet.
+- [3291](3291-a-full-old-copy-after-the-promotion.md) A full old copy failed reads after the promotion.
+- [3292](3292-a-new-site-became-the-first.md) A new site became the first.
+- [3293](3293-a-late-carry-made-markers-late.md) A late carry made old markers late.
+- [3294](3294-three-leads-on-collections-and-give-up.md) Three leads on collections and `give-up`.
+- [3295](3295-two-movers-read-one-chunk.md) Two movers had one chunk read twice.
+- [3296](3296-two-minutes-after-a-healing.md) Two minutes after a healing cannot include the copy.
+- [3297](3297-three-bounds-that-were-tried.md) Three bounds that were tried (K65, K22; open).
+- [3320](3320-a-guests-lease-ended-as-it-was-taken.md) A guest's lease ended as it was taken.
+- [3321](3321-erased-rows-went-round-the-catalog.md) Erased rows went round the catalog for ever.
+- [3322](3322-a-dropped-seal-put-every-row-in-doubt.md) A dropped seal put every row in doubt.
+- [3323](3323-the-checks-began-a-moment-too-soon.md) The last checks began a moment too soon.
+- [3324](3324-stricter-checks-again.md) Stricter checks, again.
+- [3325](3325-a-feed-passed-over-a-lost-log.md) A feed passed over a lost log.
+- [3360](3360-a-briefly-full-disk-stopped-replicas.md) A briefly full disk stopped replicas for good.
+- [3361](3361-a-node-cut-from-its-neighbours-stopped-purges.md) A node that was cut from its neighbours stopped purges.
+- [3370](3370-dropped-files-gave-a-snapshot-purged-rows.md) Dropped files gave a snapshot purged rows.
+- [3371](3371-a-disk-that-read-nothing-counted-as-damaged.md) A disk that read nothing counted as damaged.
+- [3372](3372-a-hold-stops-a-drain-and-no-catching-up.md) A hold stops a drain, and no catching up.
+- [3373](3373-a-thin-link-carries-pages-many-times.md) A thin link carries pages many times.
+- [3400](3400-a-case-raced-with-a-retirements-notice.md) A case raced with a retirement's notice.
+- [3401](3401-late-tries-undid-operators-commands.md) Late tries undid operators' commands.
+- [3402](3402-old-servers-refused-reservations-amid-an-upgrade.md) Old servers refused reservations amid an upgrade.
+- [3403](3403-a-first-token-outlived-a-change-of-hosts.md) A first token outlived a change of hosts.
+- [3404](3404-a-feeds-read-said-that-nothing-changed.md) A feed's read said that nothing changed.
+- [3405](3405-a-cancelled-rollback-purged-the-old-copy.md) A cancelled rollback purged the old copy.
+- [3406](3406-a-rolled-back-collection-showed-erased.md) A rolled-back collection showed `erased`.
+- [3407](3407-an-archive-was-unpacked-over-another.md) An archive was unpacked over another.
+- [3408](3408-a-retired-site-passed-for-an-added-one.md) A retired site passed for an added one.
+- [3409](3409-an-empty-answer-ended-a-scan.md) An empty answer ended a scan.
+- [3410](3410-an-interrupted-rotation-skipped-a-step.md) An interrupted rotation skipped a step.
+- [3411](3411-going-back-needs-the-new-nodes.md) Going back needs the new nodes (open).
+- [3412](3412-a-cancel-tied-a-switch-to-an-older-ring.md) A cancel tied a switch to an older ring.
+- [3413](3413-an-expired-reservation-works-again.md) An expired reservation works again (open).
+- [3414](3414-a-busy-feed-passed-over-a-lost-log.md) A busy feed passed over a lost log.
+- [3415](3415-bursts-below-a-rate-got-429.md) Bursts below a rate got 429.
