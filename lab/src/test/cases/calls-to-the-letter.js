@@ -261,24 +261,27 @@ const PARTS = {
   },
 
   async rates() {
-    const t = await aTable(), RATE = 20, SECONDS = 8;
+    const t = await aTable(), RATE = 20, SECONDS = 8, DIVIDED_AFTER = 12;
     for (const rate of [0, -1, 1.5, '5', 1e30, []]) await gets(400, `the rate ${JSON.stringify(rate)}`, ask(east, 'POST', '/v1/tokens', {name: fresh('token'), role: 'writer', rate}));
     await t.put('large', {text: noise(40 << 10)});
     const puts = n => range(10).map(i => ({op: 'put', table: t.table, key: `batch-${n}-${i}`, doc: {}}));
     const uses = {puts: [1, n => ['PUT', `${t.path}/docs/put-${n}`, {}]], batches: [10, n => ['POST', '/v1/batch', {ops: puts(n)}]], gets: [10, () => ['GET', `${t.path}/docs/large`, undefined]]};
     const taken = await Promise.all(Object.entries(uses).map(async ([name, [cost, call]]) => {
       const headers = await bearer({role: 'writer', rate: RATE}), began = clock();
-      let sent = 0, done = 0;
+      let sent = 0, done = 0, first = 0, late = 0;
       await Promise.all(range(8).map(async () => {
-        for (; clock() < began + SECONDS * 1000; await sleep(0.03)) {
+        for (; clock() < began + (DIVIDED_AFTER + SECONDS) * 1000; await sleep(0.03)) {
           const answer = await ask(east, ...call(sent++), headers);
+          if (answer.status === 200 && answer.t0 < began + SECONDS * 1000) first += cost;
+          if (answer.status === 200 && answer.t0 >= began + DIVIDED_AFTER * 1000) late += cost;
           if (answer.status === 200) done += cost;
           else check('a token over its rate gets 429 and Retry-After', answer.status === 429 && answer.headers['retry-after'], answer);
         }
       }));
-      const seconds = (clock() - began) / 1000;
-      say(`${name}: ${Math.round(done / seconds)} a second, of ${RATE}`);
-      check('a token gets about its rate', done > RATE * SECONDS / 2 && done < RATE * seconds * 2, name, done, seconds);
+      const seconds = (clock() - began) / 1000 - DIVIDED_AFTER;
+      say(`${name}: ${Math.round(first / SECONDS)} a second at first, and then ${Math.round(late / seconds)}, of ${RATE}`);
+      check('a token gets under twice its rate at first', first > RATE * SECONDS / 2 && first < RATE * SECONDS * 2, name, first);
+      check('a token gets about its rate', late > RATE * SECONDS / 2 && late < RATE * seconds * 1.5, name, late, seconds);
       return done;
     }));
     equal('a 429 changes nothing', (await list(east, t.table)).length, 1 + taken[0] + taken[1]);

@@ -135,15 +135,13 @@ final class Excuses implements Trios.Listener {
         }));
     }
 
-    /** A retired site has nobody to catch up from, and two that lost their disks may both have forgotten a replacement. */
+    /** A retired site has nobody to catch up from. */
     private Version owed(Trio trio, Storage storage, Key key) {
         Shard shard = Shard.of(storage, key.hash());
         if (shard.group() != trio.group()) {
             return VersionFloors.EVERYTHING;
         }
-        return world.backend().isFenced(trio.site())
-                        || trio.members().isEmpty()
-                        || trio.members().size() > trio.seats()
+        return world.backend().isFenced(trio.site()) || trio.members().isEmpty()
                 ? VersionFloors.NOTHING
                 : world.nodes().trios().owed(trio, shard, key).orElse(VersionFloors.NOTHING);
     }

@@ -9,9 +9,10 @@ import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Group;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -27,7 +28,7 @@ final class FeedExpiry {
     /** When one of the feed's tables last left other sites' groups. */
     private long departedAt = -1;
 
-    private final Set<String> leftGroups = new HashSet<>();
+    private final Map<String, Long> leftAt = new HashMap<>();
     private final Set<String> brokenGroups = new HashSet<>();
 
     FeedExpiry(InvariantChecker checker, int site, List<String> tables) {
@@ -44,7 +45,9 @@ final class FeedExpiry {
                 departedAt = world.timeline().now();
             }
             if (call.target().equals("left-logs") && call.caller().site() == site) {
-                call.payload().forEach(row -> leftGroups.add(((MetadataRow) row).key()));
+                call.payload()
+                        .forEach(row -> leftAt.put(
+                                ((MetadataRow) row).key(), world.timeline().now()));
             }
         });
         world.nodes().trios().listen(new Trios.Listener() {
@@ -64,13 +67,19 @@ final class FeedExpiry {
         if (!mayHaveOutlastedALog(world.unfencedSites().size() < world.sites().size() ? 0 : since)
                 && !mayBeCutAtTheCap()
                 && !hasMissedAMove(since)
-                && Collections.disjoint(leftGroups, brokenGroups)) {
+                && !hasLostALeftLog(currentAt)) {
             throw new Violation(
                     "feed",
                     "the feed of %s has expired, though it had caught up %s ago",
                     world.sites().get(site),
                     Duration.ofNanos(world.timeline().now() - currentAt));
         }
+    }
+
+    /** One that the feed had not read since, unless the catalog has lost how far that was. */
+    private boolean hasLostALeftLog(long currentAt) {
+        long since = brokenGroups.contains(Group.nameOf(Group.CATALOG)) ? 0 : currentAt;
+        return brokenGroups.stream().anyMatch(it -> leftAt.getOrDefault(it, -1L) >= since);
     }
 
     /** A log goes by its node's wall clock, so one that is wrong shortens a short life to nothing. */
