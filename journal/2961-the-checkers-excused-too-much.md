@@ -6,7 +6,7 @@
 
 | check | before | now |
 | --- | --- | --- |
-| Reads beside a successor | Nothing earlier was owed | What its seats' disks have, and other sites have logged |
+| Reads beside a successor | Nothing earlier was owed | What its seats' disks have, and other sites have logged. A review found the old line still in place, and it was taken out later |
 | `consistent`, feeds, last copies, erasure | Off for the table | Off for a write that the lost disks had |
 | Rounds | Off for the table, or for all, in every site | Off in that site, for that key. Old ballot disks still excuse all of the site's keys |
 | A retired site's export fails | After any loss | Only while a shard that it lost has no quorum |
