@@ -923,3 +923,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3413](3413-an-expired-reservation-works-again.md) An expired reservation works again (open).
 - [3414](3414-a-busy-feed-passed-over-a-lost-log.md) A busy feed passed over a lost log.
 - [3415](3415-bursts-below-a-rate-got-429.md) Bursts below a rate got 429.
+- [3416](3416-costs-runs-and-leads.md) What the fixes from 3200 on cost, and what is left to follow.
+- [3417](3417-a-rollback-over-two-moves-stalls-an-erasure.md) A rollback over two moves stalls an erasure (open).
