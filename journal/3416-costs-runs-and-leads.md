@@ -22,6 +22,11 @@ The quiet time's p99 is worse in every run, and its cause has not been looked fo
 
 None has a test.
 
+- **Caused by [3370](3370-dropped-files-gave-a-snapshot-purged-rows.md):** `SpaceReclaimer` never tries again to drop files that a snapshot has kept, and compaction is halted on a full disk. So a purge may free nothing until a restart. A plain retry flushes each time, which is the stall of 3360.
+- A busy feed's look for lost logs (3414) covers one segment, and is spaced by feed. So another segment can be told late.
+- An urgent database keeps its turn for compaction without limit (3360), and may starve a second.
+- `purged` can show once one replica has purged, though both voters have failed (3361).
+- `deploy rotate` still skips a step if it is killed again in its second run (3410). `feed read` may exit with 3 if its first ack went unanswered (3404).
 - A random chain of moves, with no fault, once stalled an erasure on one doubted document of a mirror that was abandoned at `mirroring`.
 - The rollback of a cancel that crossed a promotion inherits `retain` 0.
 - `LeftLogs.record` reads and then writes one row, so racing moves can drop a part of its vector.
