@@ -1,8 +1,6 @@
-// expected to fail
 // All tries with one reservation get one status. A reservation gets 410 reservation-expired while a collecting
-// move is at `created`. If that move is cancelled before `mirroring`, a later try with it gets 200 and takes effect: a write that was refused for good lands after all.
+// move is at `created`. If that move is cancelled before `mirroring`, a later try with it must get 410 too.
 // It needs a reservation that is older than the move's `collect`. The dead destination only keeps the move at `created`, as a long fill would.
-// Cause: TableIncarnation.markerFloorsIn takes `refused` from the TOP order alone, and a cancel inherits only floors that reached MIRRORING.
 // CONTROL=1 cancels after `mirroring`.
 // cluster: --sites 1 --nodes 1 --servers 1 --movers 1 --catalog-ring --node-heap 256 --frugal
 const {of, east, sleep, say, must, call, until, table, write, kill, promise, probe} = require('../lib');

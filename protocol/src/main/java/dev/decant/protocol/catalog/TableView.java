@@ -28,7 +28,7 @@ public record TableView(
 
     /** What every new timestamp goes above. */
     public long floor() {
-        return Math.max(versionFloor, markers.refused());
+        return Math.max(versionFloor, markers.expired());
     }
 
     public Optional<Storage> primary() {

@@ -429,7 +429,10 @@ public final class Documents {
                     if (!isWanted.getAsBoolean()) {
                         throw Unavailable.hungUp();
                     }
-                    if (row.isRootedUpTo(view.markers().refused()) && Safeguard.REFUSE_BELOW_FLOOR.holds()) {
+                    long floor = isRestore
+                            ? view.markers().refused()
+                            : view.markers().expired();
+                    if (row.isRootedUpTo(floor) && Safeguard.REFUSE_BELOW_FLOOR.holds()) {
                         // A marker that came to a collected copy now could come after that was shown as erased.
                         boolean isLateMarker = row.isDeletion()
                                 && row.isRootedUpTo(view.markers().collected());

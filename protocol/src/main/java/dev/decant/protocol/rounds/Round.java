@@ -257,7 +257,7 @@ final class Round {
             answers.add(() -> petition.tell(known));
             return Async.done();
         }
-        if (petition.isReservedUpTo(held.view().markers().refused())) {
+        if (petition.isReservedUpTo(held.view().markers().expired())) {
             answers.add(() -> petition.fail(RequestRefused.reservationExpired()));
             return Async.done();
         }
