@@ -195,6 +195,10 @@ final class Database {
                 : it.getLongProperty("rocksdb.oldest-snapshot-sequence"));
     }
 
+    long runningCompactions() {
+        return use(it -> it.getLongProperty("rocksdb.num-running-compactions"));
+    }
+
     void release(Snapshot snapshot) {
         unlessClosed(() -> {
             if (snapshots.remove(snapshot)) {

@@ -78,10 +78,9 @@ final class FileEraser {
                 .thenComparing(KeyRange::to, Arrays::compareUnsigned));
         requests.forEach(it -> ranges.addAll(it.ranges));
         // One that is running keeps what the snapshots of its beginning needed, in files that pass for rewritten ones.
-        BottommostLevelCompaction lastLevel =
-                database.use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions")) > 0
-                        ? BottommostLevelCompaction.kForce
-                        : BottommostLevelCompaction.kForceOptimized;
+        BottommostLevelCompaction lastLevel = database.runningCompactions() > 0
+                ? BottommostLevelCompaction.kForce
+                : BottommostLevelCompaction.kForceOptimized;
         if (!ranges.stream().allMatch(it -> it.compact(database, lastLevel)) || !beginNewManifest()) {
             return false;
         }

@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +34,9 @@ import org.rocksdb.SstFileMetaData;
 final class SpaceReclaimer {
     /** @param sequence snapshots from before this may still need its rows */
     private record Deleted(KeyRange range, byte[] key, long sequence, long sinceNanos) {}
+
+    /** A second deletion of ranges that were found empty. */
+    private record Repeated(List<Deleted> ranges, long filesVersion, long sequence) {}
 
     /** As it is stored. */
     public record Stored(
@@ -61,7 +66,12 @@ final class SpaceReclaimer {
     private volatile Set<Deleted> notWorthIt = Set.of();
 
     /** Those whose whole files have been dropped. */
-    private volatile Set<Deleted> stripped = Set.of();
+    private final Set<Deleted> stripped = new HashSet<>();
+
+    /** They wait for older snapshots to end. A new deletion each time would always find the next snapshot in its way. */
+    private final Map<Column, Repeated> heldUp = new EnumMap<>(Column.class);
+
+    private long flushedUpTo = -1;
 
     SpaceReclaimer(Database database, SyncWriter writer) {
         this.database = database;
@@ -123,10 +133,8 @@ final class SpaceReclaimer {
                     column,
                     free.stream()
                             .filter(it -> it.range.column() == column && !stripped.contains(it))
-                            .map(Deleted::range)
                             .toList());
         }
-        stripped = new HashSet<>(free);
         if (notWorthIt.containsAll(free) && free.stream().noneMatch(SpaceReclaimer::isDue)) {
             return;
         }
@@ -148,69 +156,96 @@ final class SpaceReclaimer {
         notWorthIt = left;
     }
 
-    private void dropWholeFiles(Column column, List<KeyRange> ranges) {
-        List<SstFileMetaData> files = ranges.isEmpty() ? List.of() : filesOf(column);
-        List<KeyRange> large = ranges.stream()
-                .filter(it -> files.stream().anyMatch(it::contains))
-                .toList();
-        if (large.isEmpty()) {
-            return;
-        }
-        // Else a lost log would undo the deletion, and all that came with it, but not bring the rows back.
-        database.flush();
-        for (int first = 0; first < large.size(); first += RANGES_DROPPED_AT_ONCE) {
-            // This look brings into memory what the writing thread's will read.
-            List<KeyRange> some = large.subList(first, Math.min(large.size(), first + RANGES_DROPPED_AT_ONCE)).stream()
-                    .filter(this::hasNoRows)
-                    .toList();
-            if (!dropIfEmpty(database.handle(column), some)) {
+    private void dropWholeFiles(Column column, List<Deleted> ranges) {
+        Repeated earlier = heldUp.get(column);
+        if (earlier != null) {
+            if (database.oldestSnapshot() < earlier.sequence) {
                 return;
             }
+            heldUp.remove(column);
+            drop(column, earlier);
+        }
+        List<SstFileMetaData> files = ranges.isEmpty() ? List.of() : filesOf(column);
+        ranges.stream()
+                .filter(it -> files.stream().noneMatch(it.range::contains))
+                .forEach(stripped::add);
+        List<Deleted> large =
+                ranges.stream().filter(it -> !stripped.contains(it)).toList();
+        flushOnce(large);
+        for (int first = 0; first < large.size(); first += RANGES_DROPPED_AT_ONCE) {
+            Repeated deletion =
+                    deleteAgain(column, large.subList(first, Math.min(large.size(), first + RANGES_DROPPED_AT_ONCE)));
+            if (!awaitSnapshotsBefore(deletion.sequence)) {
+                heldUp.put(column, deletion);
+                return;
+            }
+            drop(column, deletion);
         }
     }
 
     /**
-     * Dropping a file takes no heed of what is in it, nor of snapshots. And the file may hold the very deletion, without which
-     * older rows would come back. So an empty range is deleted again, and its files are dropped only while that deletion is in
-     * no file, and newer than all of them, and every snapshot sees it. Else they are left to compaction.
-     *
-     * @return false if a snapshot is in the way
+     * Else a lost log would undo the deletion, and all that came with it, but not bring the rows back. A flush for each try would
+     * pile up files in a halted database, until RocksDB stops all writes.
      */
-    private boolean dropIfEmpty(ColumnFamilyHandle handle, List<KeyRange> ranges) {
-        var deletion = new Object() {
-            List<KeyRange> empty = List.of();
-            long filesVersion;
-            long sequence;
-        };
+    private void flushOnce(List<Deleted> ranges) {
+        if (ranges.stream().anyMatch(it -> it.sequence > flushedUpTo)) {
+            flushedUpTo = database.use(RocksDB::getLatestSequenceNumber);
+            database.flush();
+        }
+    }
+
+    /** One that has rows again is left to compaction. */
+    private Repeated deleteAgain(Column column, List<Deleted> ranges) {
+        ColumnFamilyHandle handle = database.handle(column);
+        // This look brings into memory what the writing thread's will read.
+        List<Deleted> likely = emptyAmong(ranges);
+        Repeated[] deletion = {new Repeated(List.of(), 0, 0)};
         writer.alone(rocks -> {
-                    deletion.empty = ranges.stream().filter(this::hasNoRows).toList();
-                    if (!deletion.empty.isEmpty()) {
-                        deletion.filesVersion = rocks.getLongProperty(handle, FILES_VERSION);
+                    List<Deleted> empty = emptyAmong(likely);
+                    if (!empty.isEmpty()) {
+                        long filesVersion = rocks.getLongProperty(handle, FILES_VERSION);
                         writer.commit(rocks, batch -> {
-                            for (KeyRange range : deletion.empty) {
-                                batch.deleteRange(handle, range.from(), range.to());
+                            for (Deleted it : empty) {
+                                batch.deleteRange(handle, it.range.from(), it.range.to());
                             }
                         });
-                        deletion.sequence = rocks.getLatestSequenceNumber();
+                        deletion[0] = new Repeated(empty, filesVersion, rocks.getLatestSequenceNumber());
                     }
                 })
                 .join();
-        if (!awaitSnapshotsBefore(deletion.sequence)) {
-            return false;
+        ranges.stream().filter(it -> !deletion[0].ranges.contains(it)).forEach(stripped::add);
+        return deletion[0];
+    }
+
+    /**
+     * Dropping a file takes no heed of what is in it, nor of snapshots. And the file may hold the very deletion, without which
+     * older rows would come back. So files are dropped only once every snapshot sees a second deletion, and while that is in
+     * no file, and newer than all of them. Else the next round tries again.
+     */
+    private void drop(Column column, Repeated deletion) {
+        if (deletion.ranges.isEmpty()) {
+            return;
         }
-        List<byte[]> bounds = deletion.empty.stream()
-                .flatMap(it -> Stream.of(it.from(), it.to()))
+        ColumnFamilyHandle handle = database.handle(column);
+        List<byte[]> bounds = deletion.ranges.stream()
+                .flatMap(it -> Stream.of(it.range.from(), it.range.to()))
                 .toList();
+        AtomicBoolean hasDroppedAll = new AtomicBoolean();
         // The files are unlinked by this thread, afterwards, so that writers do not wait for that.
         database.run(RocksDB::disableFileDeletions);
         writer.alone(rocks -> {
-                    if (!bounds.isEmpty() && rocks.getLongProperty(handle, FILES_VERSION) == deletion.filesVersion) {
+                    // RocksDB passes over the files that a compaction reads, which may yet be aborted.
+                    boolean wasCompacting = database.runningCompactions() > 0;
+                    if (rocks.getLongProperty(handle, FILES_VERSION) == deletion.filesVersion) {
                         rocks.deleteFilesInRanges(handle, bounds, false);
+                        hasDroppedAll.set(!wasCompacting && database.runningCompactions() == 0);
                     }
                 })
                 .join();
         database.run(RocksDB::enableFileDeletions);
-        return true;
+        if (hasDroppedAll.get()) {
+            stripped.addAll(deletion.ranges);
+        }
     }
 
     /** Only as long as those of requests last. False if one is left. */
@@ -223,6 +258,10 @@ final class SpaceReclaimer {
             LockSupport.parkNanos(WAIT_FOR_SNAPSHOTS.toNanos() / 100);
         }
         return true;
+    }
+
+    private List<Deleted> emptyAmong(List<Deleted> ranges) {
+        return ranges.stream().filter(it -> hasNoRows(it.range)).toList();
     }
 
     private boolean hasNoRows(KeyRange range) {
@@ -283,6 +322,7 @@ final class SpaceReclaimer {
 
     private void forget(List<Deleted> done) {
         done.forEach(waiting::remove);
+        done.forEach(stripped::remove);
         Async.detach(writer.write(
                 batch -> {
                     for (Deleted deleted : done) {

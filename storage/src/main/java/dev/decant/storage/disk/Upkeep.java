@@ -227,7 +227,7 @@ final class Upkeep implements AutoCloseable {
         setPace(farBehind.isEmpty() ? (long) (cores * 1e9 / NANOS_PER_BYTE) : RocksEngine.FULL_PACE);
     }
 
-    private static boolean usesItsTurn(RocksDisk disk, boolean isPatient) {
+    static boolean usesItsTurn(RocksDisk disk, boolean isPatient) {
         return running(disk) > 0
                 || disk.eraser().isBusy()
                 || (isPatient ? disk.reclaimer().hasDue() : disk.reclaimer().isBusy());
@@ -266,7 +266,7 @@ final class Upkeep implements AutoCloseable {
 
     private static long running(RocksDisk disk) {
         try {
-            return disk.database().use(rocks -> rocks.getLongProperty("rocksdb.num-running-compactions"));
+            return disk.database().runningCompactions();
         } catch (DiskFailure told) {
             return 0;
         }

@@ -59,6 +59,28 @@ class CompactionTurnsTest {
         assertThat(after(1, ROOM, false)).containsExactly("a");
     }
 
+    @Test
+    void twoThatStayFarBehindTakeTurnsOfGrowingLength() {
+        farBehind.addAll(DISKS);
+        after(1, 0, true);
+        assertThat(after(CompactionTurns.LOOKS_OF_A_REST, ROOM, true)).containsExactly("a");
+
+        assertThat(after(CompactionTurns.LOOKS_OF_A_FIRST_TURN, ROOM, true)).containsExactly("b");
+        assertThat(after(CompactionTurns.LOOKS_OF_A_FIRST_TURN, ROOM, true)).containsExactly("b");
+        assertThat(after(CompactionTurns.LOOKS_OF_A_FIRST_TURN, ROOM, true)).containsExactly("a");
+    }
+
+    @Test
+    void oneThatFoundNoRoomTriesAgainThoughAnotherStaysFarBehind() {
+        farBehind.addAll(DISKS);
+        after(1, 0, true);
+        after(CompactionTurns.LOOKS_OF_A_REST, ROOM, true);
+        after(1, 0, true);
+        assertThat(after(CompactionTurns.LOOKS_OF_A_REST, ROOM, true)).containsExactly("b");
+
+        assertThat(after(CompactionTurns.LOOKS_OF_A_FIRST_TURN, ROOM, true)).containsExactly("a");
+    }
+
     /** Gives those that may then compact. */
     private List<String> after(int looks, long usableBytes, boolean isCompacting) {
         for (int look = 0; look < looks; look++) {

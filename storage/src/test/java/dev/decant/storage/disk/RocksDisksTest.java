@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +43,7 @@ import org.rocksdb.CompactionOptions;
 import org.rocksdb.Env;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
 
 @Timeout(300)
 class RocksDisksTest {
@@ -419,6 +421,99 @@ class RocksDisksTest {
             machine.disks.upkeep().reclaim();
             assertThat(Rows.in(between).size()).isEqualTo(300);
         }
+    }
+
+    @Test
+    void aHaltedDiskDropsPurgedFilesOnceALaterSnapshotHasEndedThoughOthersFollowIt() {
+        RocksDisk disk = haltedWithAPurge();
+        DiskSnapshot first = disk.snapshot();
+        machine.disks.upkeep().reclaim();
+        assertThat(rowBytes(disk)).isGreaterThan(400_000);
+
+        try (DiskSnapshot next = disk.snapshot()) {
+            first.close();
+            machine.disks.upkeep().reclaim();
+            assertThat(rowBytes(disk)).isLessThan(10_000);
+            assertThat(Rows.in(next)).isEmpty();
+        }
+    }
+
+    @Test
+    void itTriesAgainAfterAFlushAndAddsNoFileForThat() {
+        RocksDisk disk = haltedWithAPurge();
+        DiskSnapshot snapshot = disk.snapshot();
+        machine.disks.upkeep().reclaim();
+        disk.database().flush();
+        long files = uncompactedFiles(disk);
+        await(disk.write(Rows.put("c", "kept")));
+        machine.disks.upkeep().reclaim();
+
+        snapshot.close();
+        machine.disks.upkeep().reclaim();
+
+        assertThat(rowBytes(disk)).isLessThan(10_000);
+        assertThat(uncompactedFiles(disk)).isEqualTo(files);
+    }
+
+    @Test
+    void itKeepsAFileThatCameIntoTheRangeWhileItWaited() {
+        RocksDisk disk = haltedWithAPurge();
+        DiskSnapshot snapshot = disk.snapshot();
+        machine.disks.upkeep().reclaim();
+        await(disk.write(Rows.putAll(Rows.entries("a", 300))));
+        machine.disks.upkeep().paceCompaction();
+        disk.database().run(rocks -> rocks.compactRange(disk.database().handle(Column.ROWS)));
+
+        snapshot.close();
+        machine.disks.upkeep().reclaim();
+
+        assertThat(Rows.in(disk)).hasSize(300);
+    }
+
+    @Test
+    void itDropsTheFilesThatAnAbortedCompactionWasReading() throws InterruptedException {
+        RocksDisk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 1000)))));
+        await(disk.ingest(List.of(disk.stage(Rows.entries("c", 5000)))));
+        long before = rowBytes(disk);
+        disk.database().gate().setShut(true);
+        purge(disk, "a", "b");
+        for (int i = 0; i < 4; i++) {
+            await(disk.write(Rows.put("d", "version " + i)));
+            disk.database().flush();
+        }
+        while (disk.database().gate().waiting() == 0) {
+            Thread.sleep(10);
+        }
+        AtomicBoolean isHeld = new AtomicBoolean();
+        disk.reclaimer().reclaim(() -> isHeld.getAndSet(true), false);
+        assertThat(rowBytes(disk)).isGreaterThan(before);
+
+        CompletableFuture<Void> opened = CompletableFuture.runAsync(
+                () -> disk.database().gate().setShut(false), CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+        disk.database().run(RocksDB::abortAllCompactions);
+        await(opened);
+        machine.disks.upkeep().reclaim();
+
+        assertThat(rowBytes(disk)).isLessThan(before - 400_000);
+    }
+
+    @Test
+    void aReclaimerThatOnlyWaitsForFillsToEndKeepsNoTurn() {
+        RocksDisk disk = haltedWithAPurge();
+
+        assertThat(Upkeep.usesItsTurn(disk, true)).isFalse();
+        assertThat(Upkeep.usesItsTurn(disk, false)).isTrue();
+    }
+
+    private RocksDisk haltedWithAPurge() {
+        RocksDisk disk = machine.open();
+        await(disk.ingest(List.of(disk.stage(Rows.entries("a", 1000)))));
+        machine.isHeld = true;
+        machine.disks.upkeep().paceCompaction();
+        machine.isHeld = false;
+        purge(disk, "a", "b");
+        return disk;
     }
 
     @Test
