@@ -6,4 +6,6 @@
 
 A class path that names each jar would run in such a folder too, but would tie every rendered file to one release.
 
-**Test.** `LauncherTest.aReleaseThatWasUnpackedOverAnotherSaysSo`, which failed before. `ControlScriptTest` has the same for `control`.
+**Cost.** None.
+
+**Test.** `LauncherTest.aReleaseThatWasUnpackedOverAnotherSaysSo`, which failed before. `ControlScriptTest` has the same for `control`, and fails without its check.

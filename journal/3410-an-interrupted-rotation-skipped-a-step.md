@@ -4,4 +4,6 @@
 
 **Fix.** Each whole render notes its step in `secrets/`. A rotation that finds a later one there only renders it.
 
+**Cost.** None.
+
 **Test.** `WrongFolderTest.aRotationThatWasCutShortIsFinishedAndSkipsNoStep`, which failed before.

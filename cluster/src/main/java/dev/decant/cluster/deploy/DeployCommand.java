@@ -93,7 +93,10 @@ public final class DeployCommand {
             // First as it is, so that a mistake in the topology takes no step.
             render(source, out);
             CredentialRotation rotation = begun.isPresent() ? begun.get() : CredentialRotation.advance(secrets);
-            new DeploymentWriter(TopologyFile.read(source), out).write();
+            // A step that was begun counts as rendered by now, so a failure here would let the next run skip it.
+            if (begun.isEmpty()) {
+                new DeploymentWriter(TopologyFile.read(source), out).write();
+            }
             spec.commandLine()
                     .getOut()
                     .printf(

@@ -6,7 +6,9 @@ import dev.decant.cluster.ClusterCommand;
 import dev.decant.cluster.layout.CredentialRotation;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +42,29 @@ class WrongFolderTest {
     }
 
     @Test
+    void aRotationThatFinishesAnEarlierOneCannotFailOnceItsStepCountsAsRendered() throws IOException {
+        Path topology = Files.copy(Path.of(TOPOLOGY), dir.resolve("topology.yaml"));
+        Path out = dir.resolve("out");
+        run(new DeployCommand(), "render", topology.toString(), "--out", out.toString());
+        CredentialRotation.advance(out.resolve("secrets"));
+        StringWriter said = new StringWriter() {
+            @Override
+            public void write(String text, int from, int length) {
+                // The first words follow the first render. Any further one would fail.
+                assertThat(topology.toFile().delete() || !Files.exists(topology))
+                        .isTrue();
+                super.write(text, from, length);
+            }
+        };
+
+        int exit =
+                run(new PrintWriter(said), new DeployCommand(), "rotate", topology.toString(), "--out", out.toString());
+
+        assertThat(exit).isZero();
+        assertThat(said.toString()).contains("step 1 of 3");
+    }
+
+    @Test
     void noVerbForLocalClustersPretendsToActOnRealHosts() {
         assertThat(run(new DeployCommand(), "render", TOPOLOGY, "--out", dir.toString()))
                 .isZero();
@@ -50,11 +75,14 @@ class WrongFolderTest {
     }
 
     private static int run(Object command, String... words) {
-        PrintWriter unheard = new PrintWriter(Writer.nullWriter());
+        return run(new PrintWriter(Writer.nullWriter()), command, words);
+    }
+
+    private static int run(PrintWriter out, Object command, String... words) {
         return new CommandLine(command)
                 .registerConverter(Duration.class, Duration::parse)
-                .setOut(unheard)
-                .setErr(unheard)
+                .setOut(out)
+                .setErr(new PrintWriter(Writer.nullWriter()))
                 .execute(words);
     }
 }
