@@ -135,6 +135,22 @@ class LateCommandsTest {
         assertThat(status(id).state()).isEqualTo("promoted");
     }
 
+    @Test
+    void aResumeDoesNotWaitBehindSlowOrdersUntilItLiftsALaterPause() {
+        String id = move(2);
+        ask(server -> server.moves().pause("t", id));
+        world.backend().cutOff(1, true, true);
+        MoveRequest keyed = new MoveRequest(
+                Optional.empty(), Optional.of(4), Order.Terms.retaining(Duration.ZERO), Optional.of("slow"));
+        CompletableFuture<MoveStatus> slow =
+                deployment.serversOf(0).get(0).ask(server -> server.moves().start(TABLE, keyed, "test"));
+
+        assertThat(ask(server -> server.moves().resume("t", id)).paused()).isFalse();
+        assertThat(ask(server -> server.moves().pause("t", id)).paused()).isTrue();
+
+        assertThat(slow).isNotDone();
+    }
+
     /** The deletion lands at one moment after another of its rival's way to the purge, and ranks above or below it. */
     @ParameterizedTest
     @MethodSource("delays")

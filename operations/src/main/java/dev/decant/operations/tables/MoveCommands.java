@@ -265,16 +265,16 @@ public final class MoveCommands {
 
     /** Ends the wait for a rollback, and no more: the expiry still takes every site's confirmation. */
     public CompletableFuture<MoveStatus> expire(String table, String id) {
-        return steer(table, id, this::isRetaining, move -> {
+        return commandQueue.change(table, steering(id, this::isRetaining, move -> {
             if (!move.reached(Step.PROMOTED)) {
                 throw notPromoted(move);
             }
             return move.retains() && !move.reached(Step.EXPIRED) ? List.of(new Fact.Waived(move.rank())) : List.of();
-        });
+        }));
     }
 
     public CompletableFuture<MoveStatus> pause(String table, String id) {
-        return steer(table, id, move -> {
+        return steerAtOnce(table, id, move -> {
             int standing = move.pauses().standing().size();
             if (standing >= settings.limits().pausesPerMove()) {
                 throw conflict("too-many-pauses", "move %s is paused already, by %d calls".formatted(id, standing));
@@ -286,7 +286,7 @@ public final class MoveCommands {
     }
 
     public CompletableFuture<MoveStatus> resume(String table, String id) {
-        return changePauses(table, id, Pauses::resumeByHand);
+        return steerAtOnce(table, id, move -> move.pauses().resumeByHand());
     }
 
     public CompletableFuture<MoveStatus> changePauses(String table, String id, Function<Pauses, List<Fact>> change) {
@@ -365,26 +365,26 @@ public final class MoveCommands {
     }
 
     private CompletableFuture<MoveStatus> steer(String table, String id, Function<OrderState, List<Fact>> change) {
-        return steer(table, id, (facts, move) -> false, change);
+        return commandQueue.change(table, steering(id, (facts, move) -> false, change));
     }
 
-    private CompletableFuture<MoveStatus> steer(
-            String table,
-            String id,
-            BiPredicate<TableFacts, OrderState> evenIfSuperseded,
-            Function<OrderState, List<Fact>> change) {
-        return commandQueue.change(
-                table,
-                known -> withMove(known, id, (facts, move) -> {
-                    if (!facts.isLatest(move.rank(), settings.sites()) && !evenIfSuperseded.test(facts, move)) {
-                        throw conflict("move-superseded", "a later order has taken over from move " + id);
-                    }
-                    List<Fact> more = change.apply(facts.asShown(move, settings.sites()));
-                    if (more.isEmpty()) {
-                        return statuses.ofMove(facts, move);
-                    }
-                    return commandQueue.record(facts, more).thenApply(after -> plainStatus(after, move.rank()));
-                }));
+    private CompletableFuture<MoveStatus> steerAtOnce(
+            String table, String id, Function<OrderState, List<Fact>> change) {
+        return commandQueue.changeAtOnce(table, steering(id, (facts, move) -> false, change));
+    }
+
+    private Function<TableFacts, CompletableFuture<MoveStatus>> steering(
+            String id, BiPredicate<TableFacts, OrderState> evenIfSuperseded, Function<OrderState, List<Fact>> change) {
+        return known -> withMove(known, id, (facts, move) -> {
+            if (!facts.isLatest(move.rank(), settings.sites()) && !evenIfSuperseded.test(facts, move)) {
+                throw conflict("move-superseded", "a later order has taken over from move " + id);
+            }
+            List<Fact> more = change.apply(facts.asShown(move, settings.sites()));
+            if (more.isEmpty()) {
+                return statuses.ofMove(facts, move);
+            }
+            return commandQueue.record(facts, more).thenApply(after -> plainStatus(after, move.rank()));
+        });
     }
 
     /** A move that a later one has followed can still be told to give up its old copy. */

@@ -84,11 +84,20 @@ public final class TableCommandQueue {
         return result;
     }
 
+    /** For a change that is safe in any race, but that would undo a later one if it waited until its client had given up. */
+    <T> CompletableFuture<T> changeAtOnce(String table, Function<TableFacts, CompletableFuture<T>> change) {
+        return lookUnlessRetired(table).thenCompose(change);
+    }
+
     /** This bounds the line. Whoever asked has given up by then, and would not expect the order to be placed. */
     private CompletableFuture<TableFacts> lookUnlessLate(String table, long asked) {
         if (loop.nanos() - asked > settings.limits().orderWait().toNanos()) {
             throw new Unavailable("earlier requests about table " + table + " took too long");
         }
+        return lookUnlessRetired(table);
+    }
+
+    private CompletableFuture<TableFacts> lookUnlessRetired(String table) {
         return settings.siteRegistry()
                 .ensureLoaded()
                 .thenRun(settings.siteRegistry()::requireNotRetired)
