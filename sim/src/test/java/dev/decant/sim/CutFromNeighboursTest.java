@@ -70,6 +70,25 @@ class CutFromNeighboursTest {
         assertThat(state).isEqualTo(State.DONE);
     }
 
+    @Test
+    void butAMoveIsNotPurgedWhileThatFailsAtTwoReplicas() {
+        world.nodes().network().intercept(call -> {
+            boolean fails = call.call().kind().equals(TransferCalls.PURGE)
+                    && call.address().matches("east-hot[23].*");
+            if (fails) {
+                call.fail("it reaches no quorum");
+            }
+            return fails;
+        });
+        MoveStatus move = store.move("t", "cold", 4);
+        store.await(move, Step.DROPPED);
+        world.runFor(ofMinutes(2));
+
+        assertThat(store.ask(role -> role.tables().describe("t")).storages()).contains(old);
+
+        requirePurgeAfterHealing();
+    }
+
     private void requirePurgeAfterHealing() {
         world.nodes().network().intercept(call -> false);
         world.runFor(ofMinutes(2));

@@ -330,7 +330,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
     }
 
     /**
-     * For the replicas that answer and can do it, of which one is enough. Their seals reach the others through the logs, and
+     * For the replicas that answer and can do it. Their seals reach the others through the logs, and
      * {@link GroupTidier} purges those later.
      *
      * @param keeper absent for a deleted table
@@ -346,7 +346,6 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                 shard -> replicas.atEachAnswering(
                                         replicas.site(),
                                         shard,
-                                        purged -> !purged.isEmpty() && wanted.getAsBoolean(),
                                         holder -> purge(holder, shard, keeper, sieve, wanted))));
     }
 

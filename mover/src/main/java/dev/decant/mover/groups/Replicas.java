@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Finds replicas for a mover's errands. What it remembers of them only saves time. */
@@ -138,14 +137,36 @@ public final class Replicas {
                             .thenComparing(it -> !preferred.contains(it.id()))
                             .thenComparingLong(it ->
                                     failedAt.containsKey(it.id()) ? failedAt.get(it.id()) - now : Long.MIN_VALUE));
-                    return firstThatServes(holders, shard);
-                })
-                .thenCompose(reader -> errands.run(reader, call, request, wanted)
-                        .whenComplete((outcome, failure) -> {
-                            if (failure != null && wanted.getAsBoolean()) {
-                                failedAt.put(reader.id(), store.loop().nanos());
-                            }
-                        }));
+                    return atFirstWithRoom(
+                            holders,
+                            preferred,
+                            shard,
+                            reader -> errands.run(reader, call, request, wanted).whenComplete((outcome, failure) -> {
+                                if (failure != null && wanted.getAsBoolean()) {
+                                    failedAt.put(reader.id(), store.loop().nanos());
+                                }
+                            }));
+                });
+    }
+
+    /** A full replica cannot take what its neighbours have, and clients may be waiting to leave it. So the next is asked at once. */
+    private CompletableFuture<Outcome> atFirstWithRoom(
+            List<Holder> holders,
+            List<ReplicaId> preferred,
+            Shard shard,
+            Function<Holder, CompletableFuture<Outcome>> errand) {
+        return firstThatServes(holders, shard)
+                .thenCompose(reader -> errand.apply(reader).exceptionallyCompose(failure -> {
+                    List<Holder> rest = holders.stream()
+                            .dropWhile(it -> !it.id().equals(reader.id()))
+                            .skip(1)
+                            .filter(it -> preferred.contains(it.id()) || !preferred.contains(reader.id()))
+                            .filter(it -> !isSilent(it))
+                            .toList();
+                    return Unavailable.Reason.of(failure) == Unavailable.Reason.FULL && !rest.isEmpty()
+                            ? atFirstWithRoom(rest, preferred, shard, errand)
+                            : CompletableFuture.failedFuture(failure);
+                }));
     }
 
     private CompletableFuture<Holder> firstThatServes(List<Holder> holders, Shard shard) {
@@ -185,26 +206,11 @@ public final class Replicas {
                 }));
     }
 
-    /** Has each replica that answers do the work. It may fail at some, if a voting quorum has done it. */
-    CompletableFuture<Void> atEachAnswering(String site, Shard shard, Function<Holder, CompletableFuture<?>> work) {
-        return group(shard.group())
-                .thenCompose(group -> atEachAnswering(
-                        site,
-                        shard,
-                        done -> done.stream().filter(it -> it.voice().voting()).count() >= group.quorum(),
-                        work));
-    }
-
     /**
-     * A replica may answer and yet be unable to work, as when it is full or reaches no neighbour. It must hold up no more than a dead one.
-     *
-     * @param areEnough is asked of those that have done the work, if any other has failed
+     * Has each replica that answers do the work. It may fail at some, if a voting quorum has done it: a replica may answer and yet
+     * be unable to work, as when it is full or reaches no neighbour.
      */
-    CompletableFuture<Void> atEachAnswering(
-            String site,
-            Shard shard,
-            Predicate<List<Answer<Mark>>> areEnough,
-            Function<Holder, CompletableFuture<?>> work) {
+    CompletableFuture<Void> atEachAnswering(String site, Shard shard, Function<Holder, CompletableFuture<?>> work) {
         List<Answer<Mark>> done = new ArrayList<>();
         List<Throwable> failures = new ArrayList<>();
         return answering(site, shard)
@@ -212,9 +218,14 @@ public final class Replicas {
                         answers,
                         it -> work.apply(it.from())
                                 .handle((result, failure) -> failure == null ? done.add(it) : failures.add(failure))))
-                .thenCompose(ended -> {
+                .thenCompose(ended -> group(shard.group()))
+                .thenCompose(group -> {
                     failures.forEach(it -> PeriodicTask.reportIfBug(store.events(), shard.toString(), it));
-                    return failures.isEmpty() || areEnough.test(done)
+                    return failures.isEmpty()
+                                    || done.stream()
+                                                    .filter(it -> it.voice().voting())
+                                                    .count()
+                                            >= group.quorum()
                             ? Async.done()
                             : CompletableFuture.failedFuture(failures.get(0));
                 });

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One machine's disk, through all the runs of its node. */
@@ -82,6 +83,7 @@ public final class Drive {
     private final List<String> doubted = new ArrayList<>();
     private Optional<byte[]> note = Optional.empty();
     private Optional<byte[]> witnessed = Optional.empty();
+    private Predicate<ReplicaId> isUnreadable = replica -> false;
     private boolean isFull;
     private long freeBytes = BYTES;
     private long slowNanos;
@@ -102,6 +104,11 @@ public final class Drive {
 
     public void setFull(boolean full) {
         isFull = full;
+    }
+
+    /** Those folders stay intact, and fail at each opening. */
+    public void failReadsOf(Predicate<ReplicaId> replicas) {
+        isUnreadable = replicas;
     }
 
     /** A crowded disk has room for clients, and none for fills. */
@@ -226,6 +233,8 @@ public final class Drive {
                     throw folder.failure(DiskFailure.Kind.FOREIGN, "belongs to another cluster");
                 } else if (folder.isDamaged) {
                     throw folder.failure(DiskFailure.Kind.DAMAGED, "is damaged");
+                } else if (isUnreadable.test(replica) && !folder.image().equals(DiskImage.EMPTY)) {
+                    throw folder.failure(DiskFailure.Kind.UNREADABLE, "cannot be read");
                 } else if (isFull && backend.random().chance(0.5)) {
                     throw folder.failure(DiskFailure.Kind.PASSING, "is on a full disk");
                 }

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /**
  * Tells a bad sector from an error that passes. Opening a replica again cures only the second, so a file that keeps failing to
- * be read counts as damaged. A disk that has failed as a whole does not get that far: each opening first writes to it, and reads others of its files.
+ * be read counts as unreadable. A disk that has failed as a whole does not get that far: each opening first writes to it, and reads others of its files.
  */
 final class BadSectors {
     static final int LEAST_FAILURES = 3;
@@ -45,7 +45,10 @@ final class BadSectors {
             return failure;
         }
         byFile.remove(file.group(1));
-        return Failures.damaged(file.group(1) + " has failed to be read " + LEAST_FAILURES + " times or more");
+        return new DiskFailure(
+                DiskFailure.Kind.UNREADABLE,
+                file.group(1) + " has failed to be read " + LEAST_FAILURES + " times or more",
+                null);
     }
 
     /** For a file that was set aside, which is read again and again. */

@@ -22,7 +22,7 @@ class BadSectorsTest {
         nanos.addAndGet(BadSectors.LEAST_TIME.toNanos());
 
         assertThat(failToRead("8.sst")).isEqualTo(Kind.PASSING);
-        assertThat(failToRead("7.sst")).isEqualTo(Kind.DAMAGED);
+        assertThat(failToRead("7.sst")).isEqualTo(Kind.UNREADABLE);
         assertThat(failToRead("7.sst"))
                 .as("one of that name in the rebuilt folder")
                 .isEqualTo(Kind.PASSING);
@@ -46,8 +46,8 @@ class BadSectorsTest {
     @Test
     void butAFileIsIfAnotherReadsOrNoOtherFails() {
         assertThat(failAtThreeOpenings(Outcome.FAILED, Outcome.FAILED, Outcome.READ))
-                .endsWith(Kind.DAMAGED);
-        assertThat(failAtThreeOpenings(Outcome.FAILED, Outcome.UNTRIED)).endsWith(Kind.DAMAGED);
+                .endsWith(Kind.UNREADABLE);
+        assertThat(failAtThreeOpenings(Outcome.FAILED, Outcome.UNTRIED)).endsWith(Kind.UNREADABLE);
     }
 
     private List<Kind> failAtThreeOpenings(Outcome... trials) {

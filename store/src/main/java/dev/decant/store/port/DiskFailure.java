@@ -10,6 +10,8 @@ public final class DiskFailure extends RuntimeException implements ExpectedFailu
     public enum Kind {
         /** It is full, or gave an error. Opening it again may help. */
         PASSING,
+        /** The reads of a file have kept failing. It may have a bad sector, or be intact. */
+        UNREADABLE,
         /** A file is missing, or does not match its checksum. */
         DAMAGED,
         /** It is locked by another process, or belongs to another cluster, replica or format. It must be left as it is. */

@@ -66,7 +66,7 @@ final class Clone {
 
     /** A neighbour that votes, unless another is waiting for this replica. */
     CompletableFuture<Optional<Holder>> findSource() {
-        return askNeighbours()
+        return context.askNeighbours()
                 .thenApply(this::choosePace)
                 .thenApply(heard -> isAwaited(heard)
                         ? Optional.empty()
@@ -76,24 +76,9 @@ final class Clone {
                                 .map(Answer::from));
     }
 
-    private CompletableFuture<List<Answer<?>>> askNeighbours() {
-        List<Answer<?>> heard = new ArrayList<>();
-        Duration timeout = context.limits().probeEvery();
-        return Async.map(
-                        context.neighbours(),
-                        it -> Async.bestEffort(peers().call(it, PeerCalls.PING, Call.NOTHING, timeout)
-                                .thenAccept(heard::add)))
-                .thenApply(asked -> heard);
-    }
-
     /** While every seat votes, the replica only changes machines, and that can wait for the budget. */
     private List<Answer<?>> choosePace(List<Answer<?>> heard) {
-        isPaced = heard.stream()
-                        .filter(it -> it.voice().voting())
-                        .map(it -> it.from().seat())
-                        .distinct()
-                        .count()
-                == Group.FULL_SEATS;
+        isPaced = ReplicaContext.votingSeats(heard) == Group.FULL_SEATS;
         return heard;
     }
 
@@ -106,7 +91,7 @@ final class Clone {
     private void watchNeighbours() {
         context.ports().loop().after(context.limits().probeEvery(), () -> {
             if (!hasEnded) {
-                Async.detach(askNeighbours().thenAccept(heard -> {
+                Async.detach(context.askNeighbours().thenAccept(heard -> {
                     isInTheWay = isAwaited(choosePace(heard));
                     watchNeighbours();
                 }));

@@ -26,6 +26,7 @@ public final class Replica {
 
     private final ReplicaContext context;
     private final ProtocolLoop loop;
+    private final UnreadableFolder unreadable;
     private @Nullable Opening opening;
     private String trouble = NOT_OPEN;
     private boolean hasFailed;
@@ -37,6 +38,7 @@ public final class Replica {
     public Replica(ReplicaContext context) {
         this.context = context;
         this.loop = context.ports().loop();
+        this.unreadable = new UnreadableFolder(context);
     }
 
     public void start() {
@@ -116,6 +118,28 @@ public final class Replica {
         return !isOfOneSite
                 && group.seats() == 1
                 && context.roster().otherSites().isEmpty();
+    }
+
+    private CompletableFuture<Void> setAsideIfNeedless(DiskFailure failure) {
+        return unreadable.mayBeSetAside().thenCompose(may -> {
+            if (!may) {
+                return Async.done();
+            }
+            noteDamage(failure);
+            return setAside();
+        });
+    }
+
+    private void noteDamage(DiskFailure failure) {
+        trouble = "its folder is damaged, and is set aside to be rebuilt from the other replicas: "
+                + failure.getMessage();
+        record(Event.REPLICA_SET_ASIDE, trouble);
+    }
+
+    /** If that fails, the damage is met again. */
+    private CompletableFuture<Void> setAside() {
+        return Async.bestEffort(
+                Async.call(() -> context.ports().disks().setAside(context.self().id())));
     }
 
     private void record(Event event, String detail) {
@@ -232,8 +256,7 @@ public final class Replica {
             if (!isEnding) {
                 failedClones++;
                 trouble = "catching up: its copy of a neighbour was cut short: " + why;
-                Async.detach(end(() -> Async.bestEffort(Async.call(
-                        () -> context.ports().disks().setAside(context.self().id())))));
+                Async.detach(end(Replica.this::setAside));
                 openAgain();
             }
         }
@@ -280,22 +303,21 @@ public final class Replica {
             }
             String before = trouble;
             if (failure.kind() == DiskFailure.Kind.DAMAGED && !mayBeOnlyCopy()) {
-                trouble = "its folder is damaged, and is set aside to be rebuilt from the other replicas: "
-                        + failure.getMessage();
-                record(Event.REPLICA_SET_ASIDE, trouble);
-                // If that fails, the damage is met again.
-                Async.detach(end(() -> Async.bestEffort(Async.call(
-                        () -> context.ports().disks().setAside(context.self().id())))));
+                noteDamage(failure);
+                Async.detach(end(Replica.this::setAside));
             } else {
                 hasFailed = true;
                 trouble = switch (failure.kind()) {
-                            case PASSING -> "its disk has failed: ";
+                            case PASSING, UNREADABLE -> "its disk has failed: ";
                             case DAMAGED -> "its folder is damaged, and no other replica can rebuild it: ";
                             case FOREIGN -> "it cannot use its folder: ";
                         }
                         + failure.getMessage();
                 if (!trouble.equals(before)) {
                     record(Event.DISK_FAILED, trouble);
+                }
+                if (failure.kind() == DiskFailure.Kind.UNREADABLE && !mayBeOnlyCopy()) {
+                    Async.detach(end(() -> setAsideIfNeedless(failure)));
                 }
             }
             // Asking for a foreign folder again changes nothing in it, and its lock may have been let go by then.

@@ -6,6 +6,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
@@ -79,7 +80,10 @@ record Workbench(
     }
 
     private CompletableFuture<Void> cover(Answer<Mark> other, Optional<WorkPriority> pace, BooleanSupplier wanted) {
-        return run.cover(other.body().vector(), limits.callTimeout())
+        LogVector vector = other.body().vector();
+        // On a full disk no stream brings a row. Asking for what it lacks fails at once, where waiting would time out.
+        return (run.hasRoom() || run.vector().covers(vector) ? Async.done() : run.follow(other.from()))
+                .thenCompose(followed -> run.cover(vector, limits.callTimeout()))
                 .thenCompose(covered -> new ShardCopy(this, other.from(), pace, wanted)
                         .upTo(other.body().shard()));
     }

@@ -1,0 +1,69 @@
+package dev.decant.sim.nodes;
+
+import static java.time.Duration.ofMinutes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.store.format.Group;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No node can tell a bad sector from an error that will pass. */
+class UnreadableFoldersTest {
+    private final StoreWorld store = new StoreWorld(1, "east");
+    private final List<SimulatedNode> nodes = store.world().nodes().nodesOf("hot", 0);
+
+    UnreadableFoldersTest() {
+        store.create("t", "hot", 1);
+        store.put("east", "t", "k", "1");
+        store.world().runFor(ofMinutes(1));
+    }
+
+    @Test
+    void oneIsRebuiltAtOnce() {
+        failReads(1, 1);
+
+        assertThat(failedNodes()).isZero();
+        nodes.get(2).kill();
+        assertThat(store.get("east", "t", "k")).contains("1");
+    }
+
+    @Test
+    void twoWaitAndAreThenRebuiltFromTheThird() {
+        failReads(2, 10);
+        assertThat(failedNodes()).isEqualTo(2);
+
+        store.world().runFor(ofMinutes(7));
+
+        assertThat(failedNodes()).isZero();
+        assertThat(store.get("east", "t", "k")).contains("1");
+    }
+
+    @Test
+    void threeStayInPlaceAndServeOnceTheErrorsHavePassed() {
+        failReads(3, 20);
+        assertThat(failedNodes()).isEqualTo(3);
+        assertThat(nodes.stream().flatMap(it -> it.drive().remains())).isEmpty();
+
+        nodes.forEach(it -> it.drive().failReadsOf(replica -> false));
+        store.world().runFor(ofMinutes(1));
+
+        assertThat(store.get("east", "t", "k")).contains("1");
+        store.end();
+    }
+
+    private void failReads(int howMany, int minutes) {
+        for (SimulatedNode node : nodes.subList(0, howMany)) {
+            node.kill();
+            node.drive().failReadsOf(replica -> !Group.isCatalog(replica.group()));
+            node.restart();
+        }
+        store.world().runFor(ofMinutes(minutes));
+    }
+
+    private long failedNodes() {
+        return nodes.stream()
+                .filter(node -> node.node().report().replicas().stream()
+                        .anyMatch(it -> it.waitingFor().contains("cannot be read")))
+                .count();
+    }
+}
