@@ -437,6 +437,26 @@ class ExitCodesTest {
         assertThat(array).hasContent("[]");
     }
 
+    @Test
+    void aRetirementWhoseWatchIsRefusedHasChangedSomething() {
+        String sites = "200 {'site':'a','sites':[{'name':'b','state':'active'}],'waitingFor':[]}";
+        answers("GET /v1/sites", sites, REVOKED);
+        answers("POST /v1/retirements", sites);
+
+        decant("site retire b --yes").exits(FAILED);
+        assertThat(calls).contains("POST /v1/retirements");
+        decant("site retire b --yes").exits(REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{'name':'n','stage':'settled'}"})
+    void theWaitForADrainEndsIfItsNodeIsRemovedOrAddedAgain(String later) {
+        answers("POST /v1/nodes/n/drain", "202 {'name':'n'}");
+        answers("GET /v1/nodes", "200 {'nodes':[{'name':'n','stage':'draining'}]}", "200 {'nodes':[" + later + "]}");
+
+        decant("node drain n --timeout 1m").exits(FAILED);
+    }
+
     /** Each is a status and a body, with ' for ". They are given in order, and then the last is repeated. A call may end in a key. */
     private void answers(String call, String... answers) {
         script.put(call, new ConcurrentLinkedQueue<>(List.of(answers)));

@@ -117,7 +117,7 @@ public final class BatchVerbs {
     }
 
     private static Batch follow(CommandSession session, ProgressWatcher watch, String name) {
-        return watch.until(session.terminal(), batches(session).get(name), Batch::hasEnded, BatchText::reading);
+        return watch.until(session, batches(session).get(name), Batch::hasEnded, BatchText::reading);
     }
 
     private static String unfinishedMoves(Batch batch) {

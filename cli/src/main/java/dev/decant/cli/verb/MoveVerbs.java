@@ -169,7 +169,7 @@ public final class MoveVerbs {
             if (expired.state() == State.SUPERSEDED && watch.isAsked()) {
                 // Its state stays as it is, so only the table shows when the copy is gone.
                 watch.until(
-                        change.terminal(),
+                        change,
                         change.client()
                                 .tables()
                                 .get(move.table())
@@ -236,7 +236,7 @@ public final class MoveVerbs {
 
     private static Move follow(CommandSession session, ProgressWatcher watch, Move move, State goal) {
         Move last = watch.until(
-                session.terminal(),
+                session,
                 moves(session).get(move.table(), move.id()),
                 now -> hasReached(now, goal) || now.state() == State.SUPERSEDED,
                 MoveText::reading);
@@ -253,7 +253,7 @@ public final class MoveVerbs {
             throw ExitCode.REFUSED.because("move " + move.id() + " does not collect, so it erases nothing");
         }
         Move last = watch.until(
-                session.terminal(),
+                session,
                 moves(session).get(move.table(), move.id()),
                 now -> now.erased() || now.neverErased(),
                 MoveText::reading);

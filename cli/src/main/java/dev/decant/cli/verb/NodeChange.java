@@ -1,11 +1,13 @@
 package dev.decant.cli.verb;
 
+import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
 import dev.decant.client.Call;
 import dev.decant.client.DecantException;
 import dev.decant.client.Machines;
 import dev.decant.client.StorageNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,12 +19,16 @@ import java.util.function.BiFunction;
  * Adding, draining or removing some nodes, and watching that.
  *
  * @param verb follows "would"
+ * @param passing the stages on the way to the last
  */
 record NodeChange(
         String verb,
         List<String> names,
+        List<String> passing,
         Optional<String> lastStage,
         BiFunction<Machines, String, Call<Machines.Change>> call) {
+    /** Another server may not have heard of the change at once. */
+    private static final Duration TIME_TO_HEAR = Duration.ofSeconds(10);
 
     void run(ChangeSession session, ProgressWatcher.IfAsked watch) {
         Machines machines = session.client().machines();
@@ -42,11 +48,7 @@ record NodeChange(
         }
         if (watch.isAsked()) {
             Progress progress = new Progress(changes);
-            watch.until(
-                    session.terminal(),
-                    session.client().nodes(),
-                    nodes -> pending(nodes).isEmpty(),
-                    progress::read);
+            watch.until(session, session.client().nodes(), progress::isDone, progress::read);
         }
         session.show(
                 changes,
@@ -70,15 +72,19 @@ record NodeChange(
         return changes.stream().mapToLong(Machines.Change::bytes).sum();
     }
 
-    /** The names of those that have not come to their last stage. A node that has been removed is not listed. */
+    /** The names of those that have not come to their last stage. */
     private List<String> pending(List<StorageNode> nodes) {
         return names.stream()
-                .filter(name -> !nodes.stream()
-                        .filter(it -> it.name().equals(name))
-                        .map(StorageNode::stage)
-                        .findFirst()
-                        .equals(lastStage))
+                .filter(name -> !stageOf(name, nodes).equals(lastStage))
                 .toList();
+    }
+
+    /** A node that has been removed is not listed. */
+    private static Optional<String> stageOf(String name, List<StorageNode> nodes) {
+        return nodes.stream()
+                .filter(it -> it.name().equals(name))
+                .map(StorageNode::stage)
+                .findFirst();
     }
 
     /** Goes by how much the nodes' disks have grown or shrunk, or by their replicas if they are down. */
@@ -86,12 +92,28 @@ record NodeChange(
         final long bytes;
         final long replicas;
         final Map<String, StorageNode> first = new HashMap<>();
+        long onCourseNanos = System.nanoTime();
 
         Progress(List<Machines.Change> changes) {
             bytes = bytesOf(changes);
             replicas = changes.stream()
                     .mapToLong(it -> (long) it.replicas() + it.stranded())
                     .sum();
+        }
+
+        /** Fails once a node has been given another course. */
+        boolean isDone(List<StorageNode> all) {
+            List<String> pending = pending(all);
+            Optional<String> astray = pending.stream()
+                    .filter(it -> stageOf(it, all).filter(passing::contains).isEmpty())
+                    .findFirst();
+            if (astray.isEmpty()) {
+                onCourseNanos = System.nanoTime();
+            } else if (System.nanoTime() - onCourseNanos > TIME_TO_HEAR.toNanos()) {
+                throw ExitCode.FAILED.because("this has been called off: node %s is %s"
+                        .formatted(astray.get(), stageOf(astray.get(), all).orElse("removed")));
+            }
+            return pending.isEmpty();
         }
 
         ProgressWatcher.Reading read(List<StorageNode> all) {

@@ -47,6 +47,7 @@ public final class NodeVerbs {
         new NodeChange(
                         "add",
                         List.of(name),
+                        List.of("expected", "arriving"),
                         Optional.of("settled"),
                         (machines, node) -> machines.add(node, site, ring, address, rack))
                 .run(change, watch);
@@ -57,7 +58,7 @@ public final class NodeVerbs {
             @Parameters(paramLabel = "NODE", arity = "1..*") List<String> names,
             @Mixin ProgressWatcher.IfAsked watch,
             @Mixin ChangeSession change) {
-        new NodeChange("drain", names, Optional.of("drained"), Machines::drain).run(change, watch);
+        new NodeChange("drain", names, List.of("draining"), Optional.of("drained"), Machines::drain).run(change, watch);
     }
 
     @Command(description = "Remove nodes that are drained or down, for good. Their replicas are rebuilt elsewhere.")
@@ -73,6 +74,7 @@ public final class NodeVerbs {
         new NodeChange(
                         acceptLoss ? "remove for good, with any write that only they have," : "remove for good",
                         names,
+                        List.of("removed"),
                         Optional.empty(),
                         (machines, node) -> machines.remove(node, acceptLoss))
                 .run(change, watch);

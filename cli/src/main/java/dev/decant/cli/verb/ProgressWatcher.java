@@ -39,8 +39,9 @@ class ProgressWatcher {
 
     record Amount(long bytes, double fraction, @Nullable Double etaSeconds) {}
 
-    /** Polls, and shows progress, until the work is done. */
-    final <T> T until(Terminal terminal, Call<T> poll, Predicate<T> done, Function<T, Reading> reader) {
+    /** Polls, and shows progress, until the work is done. A verb that changes something has done so by now. */
+    final <T> T until(CommandSession session, Call<T> poll, Predicate<T> done, Function<T, Reading> reader) {
+        Terminal terminal = session.terminal();
         var progressBar = new ProgressBar();
         long heard = System.nanoTime();
         long began = heard - waitedNanos;
@@ -59,7 +60,7 @@ class ProgressWatcher {
                                 + Units.seconds(timeout.toSeconds()) + ". It goes on without this command");
                     }
                 } catch (Refused refused) {
-                    throw this instanceof IfAsked ? FailureMessages.afterChanges(refused) : refused;
+                    throw session instanceof ChangeSession ? FailureMessages.afterChanges(refused) : refused;
                 } catch (Unanswered silence) {
                     long now = System.nanoTime();
                     if (now - heard > LONGEST_SILENCE.toNanos()

@@ -64,8 +64,8 @@ public final class RepairVerbs {
             @Parameters(paramLabel = "REPAIR", description = "Its id.") String id,
             @Mixin ProgressWatcher watch,
             @Mixin CommandSession session) {
-        State state = watch.until(
-                session.terminal(), session.client().repairs().state(id), now -> now != State.RUNNING, Reading::of);
+        State state =
+                watch.until(session, session.client().repairs().state(id), now -> now != State.RUNNING, Reading::of);
         if (state == State.FAILED) {
             throw ExitCode.FAILED.because("repair " + id + " failed. The movers' logs say why");
         }

@@ -281,8 +281,8 @@ public final class RestoreVerb implements Callable<Void> {
     private void fill(SavedTable saved, Target target, DocumentCounter tally) throws IOException {
         TableVerbs.awaitReady(change, watch, target.table());
         // Refused if a racing creation came first, whose clients may have written below the version floor.
-        Table table = watch.until(
-                change.terminal(), order(saved, target.progress()), it -> it.primary() != null, TableVerbs::creation);
+        Table table =
+                watch.until(change, order(saved, target.progress()), it -> it.primary() != null, TableVerbs::creation);
         if (table.move() == null) {
             TableVerbs.requireShape(table, shapeOf(saved));
         }

@@ -64,7 +64,7 @@ public final class SiteVerbs {
             Sites sites = client.addSite(name, nodes).execute();
             if (waits) {
                 sites = watch.until(
-                        change.terminal(),
+                        change,
                         client.sites(),
                         now -> !stateOf(name, now).equals(JOINING),
                         now -> new Reading(JOINING, null, null));
@@ -111,7 +111,7 @@ public final class SiteVerbs {
         }
         client.retireSites(names).execute();
         Sites after = watch.until(
-                change.terminal(),
+                change,
                 client.sites(),
                 now -> now.sites().stream()
                         .noneMatch(

@@ -65,7 +65,7 @@ final class SweptBatch {
         int all = swept.ordered().size();
         if (watch.isAsked()) {
             watch.until(
-                    session.terminal(),
+                    session,
                     () -> countLeft(isDone),
                     count -> count == 0,
                     count -> new ProgressWatcher.Reading("waiting", null, (all - count) + "/" + all + " done"));

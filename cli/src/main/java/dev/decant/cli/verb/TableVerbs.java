@@ -2,7 +2,6 @@ package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Columns;
 import dev.decant.cli.terminal.ExitCode;
-import dev.decant.cli.terminal.FailureMessages;
 import dev.decant.cli.terminal.Units;
 import dev.decant.cli.verb.ProgressWatcher.Reading;
 import dev.decant.client.Call;
@@ -121,7 +120,7 @@ public final class TableVerbs {
         tables.delete(table, retain).execute();
         if (watch.isAsked()) {
             watch.until(
-                    change.terminal(),
+                    change,
                     find(change, name).map(now -> now.filter(it -> it.id().equals(table.id()))),
                     Optional::isEmpty,
                     t -> Reading.of(t.isEmpty() ? "deleted" : "deleting"));
@@ -155,15 +154,11 @@ public final class TableVerbs {
     }
 
     /** For a table whose creation has been ordered, so whatever stops the wait is no refusal. */
-    static Table awaitReady(CommandSession session, ProgressWatcher watch, Table ordered) {
+    static Table awaitReady(ChangeSession session, ProgressWatcher watch, Table ordered) {
         Call<Table> same = find(session, ordered.name())
                 .map(now -> now.filter(it -> it.id().equals(ordered.id()))
                         .orElseThrow(() -> ExitCode.FAILED.because(ordered.name() + " has been deleted meanwhile")));
-        try {
-            return watch.until(session.terminal(), same, t -> t.primary() != null, TableVerbs::creation);
-        } catch (Refused refused) {
-            throw FailureMessages.afterChanges(refused);
-        }
+        return watch.until(session, same, t -> t.primary() != null, TableVerbs::creation);
     }
 
     /** Creations that race are all accepted, and make one table. */

@@ -208,8 +208,9 @@ public final class NodeChanges {
             throw wasRemoved(node);
         }
 
-        SiteSurvey after = survey.with(
-                node, survey.reportOf(node).isPresent() ? Standing.Stage.ARRIVING : Standing.Stage.EXPECTED);
+        boolean hasRun =
+                survey.reportOf(node).isPresent() || !survey.groupsOn(node).isEmpty();
+        SiteSurvey after = survey.with(node, hasRun ? Standing.Stage.ARRIVING : Standing.Stage.EXPECTED);
         List<Succession> share = new ReplicaPlanner(after, Set.of()).shareOf(node);
         boolean hasIt = share.isEmpty() && survey.nodes().contains(node) && standing.stage() == Standing.Stage.SETTLED;
         return new Change(node, hasIt ? standing : after.standings().of(node), share, 0, false);

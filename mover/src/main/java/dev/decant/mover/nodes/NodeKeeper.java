@@ -164,7 +164,9 @@ public final class NodeKeeper {
         Standing.Stage stage = survey.stageOf(node);
         Optional<NodeCalls.Report> report = survey.reportOf(node);
         return switch (stage) {
-            case EXPECTED -> survey.hasJustArrived(node) ? Standing.Stage.ARRIVING : stage;
+            // Nothing would replace the replicas of a node that stayed expected.
+            case EXPECTED ->
+                survey.hasJustArrived(node) || !survey.groupsOn(node).isEmpty() ? Standing.Stage.ARRIVING : stage;
             case ARRIVING ->
                 report.filter(NodeCalls.Report::isReady).isPresent()
                                 && next.stream().noneMatch(it -> it.to().equals(node))

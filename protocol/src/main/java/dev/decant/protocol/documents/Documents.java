@@ -138,6 +138,10 @@ public final class Documents {
                 : losses.haveSpared(table.name(), view, version).thenApply(isSpared -> marker.filter(it -> isSpared));
     }
 
+    public List<String> retiredSites() {
+        return sites.facts().retired();
+    }
+
     public LossWatch losses() {
         return losses;
     }

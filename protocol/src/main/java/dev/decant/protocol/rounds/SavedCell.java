@@ -11,6 +11,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -49,9 +50,11 @@ public record SavedCell(
                 base, all.fields(), all.deadline(), now.get().cluster().id(), left));
     }
 
-    /** The same, with the deadline that it has in this cluster. */
-    public SavedCell in(SiteCounts.Now now) {
-        return deadline.equals(Deadline.NONE) || cluster == now.cluster().id()
+    /** The same, with the deadline that it has in this cluster. A retired site counts for itself, and here another does for it. */
+    public SavedCell in(SiteCounts.Now now, List<String> retired) {
+        boolean isSameCount = cluster == now.cluster().id()
+                && retired.stream().noneMatch(it -> now.cluster().sites().indexOf(it) == deadline.site());
+        return deadline.equals(Deadline.NONE) || isSameCount
                 ? this
                 : new SavedCell(
                         base, fields, now.plus(secondsLeft + 1), now.cluster().id(), secondsLeft);

@@ -52,7 +52,8 @@ class ChangeTest {
                 SavedCell cell = SavedCell.of(row, Optional.of(NOW))
                         .map(it -> SavedCell.parse(it.toText()))
                         .orElse(SavedCell.NONE);
-                assertThat(cell.in(NOW).toRow(KEY, version, row.text())).isEqualTo(row);
+                assertThat(cell.in(NOW, List.of()).toRow(KEY, version, row.text()))
+                        .isEqualTo(row);
             }
         }
     }
@@ -75,8 +76,20 @@ class ChangeTest {
         SavedCell cell = SavedCell.of(
                         Row.document(KEY, new Version(5, 1), bytes("{}")).until(DEADLINE), Optional.of(NOW))
                 .orElseThrow();
-        assertThat(cell.in(countsOf(8, Map.of(0, 9_000L, 1, 9_000L))).deadline())
+        assertThat(cell.in(countsOf(8, Map.of(0, 9_000L, 1, 9_000L)), List.of()).deadline())
                 .isEqualTo(new Deadline(0, 9_101));
+    }
+
+    @Example
+    void soDoesItsOwnClusterOnceTheDeadlinesSiteIsRetired() {
+        SavedCell cell = SavedCell.of(
+                        Row.document(KEY, new Version(5, 1), bytes("{}")).until(DEADLINE), Optional.of(NOW))
+                .orElseThrow();
+        SiteCounts.Now later = countsOf(NOW.cluster().id(), Map.of(0, 9_000L, 1, 9_000L));
+        List<String> sites = NOW.cluster().sites();
+
+        assertThat(cell.in(later, sites.subList(0, 1)).deadline()).isEqualTo(DEADLINE);
+        assertThat(cell.in(later, sites.subList(1, 2)).deadline()).isEqualTo(new Deadline(0, 9_101));
     }
 
     @Example

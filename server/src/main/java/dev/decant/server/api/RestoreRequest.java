@@ -69,7 +69,11 @@ record RestoreRequest(DocumentVersion version, byte[] document, SavedCell cell) 
                                         .restore(
                                                 table,
                                                 key,
-                                                placed -> cell.in(now).toRow(placed, version, document))))
+                                                placed -> cell.in(
+                                                                now,
+                                                                writes.documents()
+                                                                        .retiredSites())
+                                                        .toRow(placed, version, document))))
                 .thenApply(root -> version.toString());
     }
 }

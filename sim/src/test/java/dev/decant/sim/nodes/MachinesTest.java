@@ -81,6 +81,23 @@ class MachinesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeadNodeThatIsAddedAgainIsStillReplaced(boolean byAnEarlierRelease) {
+        addNode();
+        store.ask(role -> role.nodes().drain("east-hot1").thenCompose(role.nodes()::order));
+        first.die();
+        NodeChanges.Change added = store.ask(role -> role.nodes().add(first.self()));
+        assertThat(added.standing().stage()).isEqualTo(Standing.Stage.ARRIVING);
+        Standing standing = byAnEarlierRelease ? added.standing().ordered(Standing.Stage.EXPECTED) : added.standing();
+        store.ask(role -> role.nodes().order(new NodeChanges.Change(added.node(), standing, 0, 0, 0, false)));
+        world.runFor(ofMinutes(1));
+        second.kill();
+
+        assertThat(store.get("east", "t", "k0")).contains("1");
+        store.end();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void inATrialClusterOnlyADeadNodeIsReplaced(int nodes) {
         StoreWorld trial = new StoreWorld(
