@@ -1,9 +1,6 @@
-// expected to fail
 // An erasure waits only for purges, dead nodes and feeds. No fault is needed.
 // A table moves A -> B -> C, and the FIRST move is rolled back. Documents are deleted. C expires, and a collecting move is ordered before C's purge.
-// The nodes then save the deleted documents in doubted/, and the erasure waits for an operator for good.
-// Cause: C was filled from B, which is not in the table's lineage after the rollback to A. DoubtedRows.beyond (descendsAs) takes that for a lost fill, and doubts
-// every row, whatever the vouchers say. An expired copy is given no markers (MarkerCollection.usable), so it still has the documents.
+// The nodes must not save the deleted documents in doubted/, though the table does not descend from B, which filled C.
 // CONTROL=1 leaves out the move to B.
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 256 --frugal --delay 200ms
 const {cluster, spawnSync, east, sleep, range, say, must, call, until, table, write, promise, probe} = require('../lib');

@@ -63,7 +63,7 @@ final class AbsentReplicas {
                 copies, job, List.of(source, task.order().target().orElseThrow()));
         return earlier.forEachGroup(known -> !known.isIn(replicas.site())
                 ? Async.done()
-                : earlier.in(known)
+                : earlier.ownedIn(known)
                         .thenCompose(found -> found.shards().isEmpty()
                                 ? Async.done()
                                 : earlier.askEveryReplica(

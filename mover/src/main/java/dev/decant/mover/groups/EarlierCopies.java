@@ -41,7 +41,7 @@ final class EarlierCopies {
     private final Map<String, CompletableFuture<Optional<StorageOwners.Owner>>> owners = new HashMap<>();
 
     private final Map<String, CompletableFuture<Boolean>> earlier = new HashMap<>();
-    private final Set<String> strays = new TreeSet<>();
+    private final Set<Shard> strays = new TreeSet<>();
     private final List<String> ordered;
 
     /** @param ordered the storages that the table's orders name */
@@ -110,7 +110,16 @@ final class EarlierCopies {
      * the move count. A later one may be purged after the feeds were checked, and its log has new patches with roots below the floor.
      */
     CompletableFuture<Found> in(Group group) {
-        return find(group, it -> earlier.computeIfAbsent(it.shard().storage(), this::isEarlier));
+        return find(group, true, this::isEarlier);
+    }
+
+    /** Without those of nobody's, whose rows the table must not get. */
+    CompletableFuture<Found> ownedIn(Group group) {
+        return find(group, false, this::isEarlier);
+    }
+
+    private CompletableFuture<Boolean> isEarlier(TransferCalls.Held held) {
+        return earlier.computeIfAbsent(held.shard().storage(), this::isEarlier);
     }
 
     private CompletableFuture<Boolean> isEarlier(String storage) {
@@ -122,8 +131,8 @@ final class EarlierCopies {
                         .thenApply(source -> source.filter(job::follows).isPresent());
     }
 
-    /** Those met so far that may have documents of the table, though no site can say whose they are. Nobody may delete them. */
-    Set<String> strays() {
+    /** Those met so far that may have documents of the table, though no site can say whose they are. */
+    Set<Shard> strays() {
         return strays;
     }
 
@@ -135,6 +144,7 @@ final class EarlierCopies {
     CompletableFuture<Void> requireLaterOnesPurged(Group known, boolean hasEnded) {
         return find(
                         known,
+                        false,
                         it -> CompletableFuture.completedFuture(
                                 !job.follows(it.shard().storage())
                                         && (hasEnded || it.state().isSealed())))
@@ -177,8 +187,9 @@ final class EarlierCopies {
                         .toList());
     }
 
+    /** @param withOwnerless whether a purged shard of nobody's counts. Its keys may be the table's, and no feed reads them */
     private CompletableFuture<Found> find(
-            Group group, Function<TransferCalls.Held, CompletableFuture<Boolean>> isWanted) {
+            Group group, boolean withOwnerless, Function<TransferCalls.Held, CompletableFuture<Boolean>> isWanted) {
         return store.quorums()
                 .askAll(group.id(), replicas.site(), ErasureCalls.COPIES, new ErasureCalls.AskCopies(job.table()))
                 .thenCompose(quorum -> {
@@ -186,12 +197,17 @@ final class EarlierCopies {
                     return Async.forEach(
                                     quorum.stream()
                                             .flatMap(it -> it.body().shards().stream())
+                                            .filter(it -> !it.shard().storage().equals(Shard.CATALOG_STORAGE)
+                                                    && !Group.isOfBallots(
+                                                            it.shard().group()))
                                             .toList(),
                                     Copies.SHARDS_AT_ONCE,
-                                    held -> isOwn(held)
-                                            .thenCompose(is -> is
+                                    held -> ownerOf(held)
+                                            .thenCompose(owner -> owner.equals(Optional.of(job.owner()))
                                                     ? isWanted.apply(held)
-                                                    : CompletableFuture.completedFuture(false))
+                                                    : CompletableFuture.completedFuture(withOwnerless
+                                                            && owner.isEmpty()
+                                                            && held.state() == ShardState.PURGED))
                                             .thenApply(is -> is && own.add(held.shard())))
                             .thenApply(sorted -> new Found(
                                     List.copyOf(own),
@@ -201,21 +217,17 @@ final class EarlierCopies {
                 });
     }
 
-    /** A purged shard of nobody's counts, as its keys may be the table's, and no feed reads them. */
-    private CompletableFuture<Boolean> isOwn(TransferCalls.Held held) {
+    private CompletableFuture<Optional<StorageOwners.Owner>> ownerOf(TransferCalls.Held held) {
         String id = held.shard().storage();
-        if (id.equals(Shard.CATALOG_STORAGE) || Group.isOfBallots(held.shard().group())) {
-            return CompletableFuture.completedFuture(false);
-        }
         return owners.computeIfAbsent(id, first -> copies.owners().findOrAdopt(id, held.provenance()))
                 .thenApply(owner -> {
                     if (owner.isEmpty()
                             && held.state() != ShardState.PURGED
                             && !held.isBlank()
                             && !ordered.contains(id)) {
-                        strays.add(id);
+                        strays.add(held.shard());
                     }
-                    return owner.map(job.owner()::equals).orElse(held.state() == ShardState.PURGED);
+                    return owner;
                 });
     }
 

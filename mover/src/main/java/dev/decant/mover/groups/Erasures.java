@@ -94,6 +94,7 @@ public final class Erasures {
     private final Settings settings;
     private final Catalog catalog;
     private final Copies copies;
+    private final StrayCopies strays;
     private final Rounds rounds;
     private final FeedPositions feeds;
     private final Predicate<String> owns;
@@ -114,6 +115,7 @@ public final class Erasures {
         this.settings = settings;
         this.catalog = new Catalog(ports, settings.limits());
         this.copies = copies;
+        this.strays = new StrayCopies(ports, settings, catalog, copies);
         this.rounds =
                 MarkerCollection.roundsOf(ports, settings, copies.replicas().store());
         this.feeds = feeds;
@@ -330,17 +332,9 @@ public final class Erasures {
                 .thenRun(() -> withRoundsFinished.add(job))
                 .thenCompose(finished -> copies.owners().hasEnded(job.owner()))
                 .thenCompose(hasEnded -> work.wipe(hasEnded))
-                .thenCompose(wiped -> {
+                .thenCompose(wiped -> strays.requireNoneOf(job.table, work.strays(), routine::isStarted))
+                .thenCompose(none -> {
                     counted.remove(job);
-                    if (!work.strays().isEmpty()) {
-                        ports.events()
-                                .record(
-                                        Event.MARKERS_KEPT,
-                                        job.table,
-                                        "%s: no site knows whose the storages %s are"
-                                                .formatted(job.target, work.strays()));
-                        return CompletableFuture.completedFuture(true);
-                    }
                     return hasKeptMarkers(job, work, remaining);
                 })
                 .thenApply(hasKept -> hasKept ? Stage.KEPT : Stage.WIPED);

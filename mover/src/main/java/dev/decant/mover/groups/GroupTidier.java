@@ -45,6 +45,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -332,20 +333,21 @@ public final class GroupTidier {
                 .computeIfAbsent(held.shard().storage(), copies.owners()::of)
                 .thenCompose(owner -> owner.map(
                                 it -> facts.apply(it.table()).thenCompose(known -> attend(holder, held, it, known)))
-                        .orElseGet(() -> adoptIfOrphan(held)));
+                        .orElseGet(() -> attendToOwnerless(holder, held)));
     }
 
-    /** Only begins it, as that asks every site. */
-    private CompletableFuture<Boolean> adoptIfOrphan(Held held) {
+    /** Adopts an orphan, or purges one of the {@link StrayCopies} that another replica has sealed. It only begins that, as it asks every site. */
+    private CompletableFuture<Boolean> attendToOwnerless(Holder holder, Held held) {
         String id = held.shard().storage();
-        if (!settings.retiredSites().isEmpty()
-                && !settings.siteRegistry().isRetiredHere()
-                && held.provenance().filter(it -> !it.source().isEmpty()).isPresent()
-                && adopting.add(id)) {
+        boolean mayBeOrphan = !settings.retiredSites().isEmpty()
+                && held.provenance().filter(it -> !it.source().isEmpty()).isPresent();
+        if ((mayBeOrphan || held.state().isSealed()) && !settings.siteRegistry().isRetiredHere() && adopting.add(id)) {
             Async.whenEnded(copies.owners().findOrAdopt(id, held.provenance()), (owner, failure) -> {
                 adopting.remove(id);
                 if (failure != null) {
                     PeriodicTask.reportIfBug(ports, id, failure);
+                } else if (Optional.empty().equals(owner) && held.state().isSealed()) {
+                    beginPurge(holder, held, () -> copies.purgeStray(holder, held.shard(), () -> true));
                 }
             });
         }
@@ -427,25 +429,27 @@ public final class GroupTidier {
     /** Only begins it. */
     private CompletableFuture<Boolean> purge(
             Holder holder, Held held, Optional<Storage> keeper, Optional<Sieve> sieve) {
+        beginPurge(holder, held, () -> copies.purge(holder, held.shard(), keeper, sieve, () -> true));
+        return CompletableFuture.completedFuture(true);
+    }
+
+    private void beginPurge(Holder holder, Held held, Supplier<CompletableFuture<TransferCalls.Outcome>> call) {
         Purge purge = new Purge(holder.id(), held.shard());
         if (purging.add(purge)) {
-            Async.whenEnded(
-                    purges.pass(() -> copies.purge(holder, held.shard(), keeper, sieve, () -> true)),
-                    (purged, failure) -> {
-                        purging.remove(purge);
-                        if (failure == null) {
-                            ports.events()
-                                    .record(
-                                            Event.STRAGGLERS_PURGED,
-                                            held.table(),
-                                            "storage " + held.shard().storage() + " of " + holder);
-                        } else {
-                            PeriodicTask.reportIfBug(ports, held.table(), failure);
-                            ports.loop().execute(() -> seenOf(holder).pending.put(held.shard(), held));
-                        }
-                    });
+            Async.whenEnded(purges.pass(call), (purged, failure) -> {
+                purging.remove(purge);
+                if (failure == null) {
+                    ports.events()
+                            .record(
+                                    Event.STRAGGLERS_PURGED,
+                                    held.table(),
+                                    "storage " + held.shard().storage() + " of " + holder);
+                } else {
+                    PeriodicTask.reportIfBug(ports, held.table(), failure);
+                    ports.loop().execute(() -> seenOf(holder).pending.put(held.shard(), held));
+                }
+            });
         }
-        return CompletableFuture.completedFuture(true);
     }
 
     /** As {@link Order#retires}, for a storage whose own order may have been pruned. */

@@ -127,7 +127,7 @@ final class SiteErasure {
     }
 
     /** After {@link #wipe}: see {@link EarlierCopies#strays}. */
-    Set<String> strays() {
+    Set<Shard> strays() {
         return earlier.strays();
     }
 

@@ -177,6 +177,10 @@ public final class Drive {
         aside.stream().filter(it -> it.isKept).toList().forEach(this::remove);
     }
 
+    int doubtedFiles() {
+        return doubted.size();
+    }
+
     private void remove(Aside folder) {
         if (aside.remove(folder)) {
             folder.onDeletion.run();

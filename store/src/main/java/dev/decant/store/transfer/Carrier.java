@@ -77,7 +77,10 @@ final class Carrier {
         CompletableFuture<Outcome> purge = purging.get(shard);
         if (purge == null) {
             purge = run.seal(shard)
-                    .thenCompose(closed -> Safeguard.REPLICA_HANDS_OVER.holds()
+                    .thenCompose(closed -> carry.savesAll()
+                            ? bench.withSnapshot(snapshot -> new DoubtedFolder(bench).saveAll(snapshot, carry, wanted))
+                            : Async.done())
+                    .thenCompose(saved -> Safeguard.REPLICA_HANDS_OVER.holds()
                             ? carryToAll(carry.vouching(true), wanted)
                             : CompletableFuture.completedFuture(Carried.NOTHING))
                     .thenCompose(carried -> run.purge(shard, carried.voucher()).thenApply(purged -> {
@@ -154,8 +157,7 @@ final class Carrier {
         LogVector since = kept.of(from.storage(), shared);
         if (isAccountedFor(run.shard(from), shared, kept) && since.covers(run.lastLogged(from))) {
             return CompletableFuture.completedFuture(new Carried(
-                    Outcome.DONE,
-                    vouchersOf(carry, run.shard(from).loggedUpTo(run.vector()), quorum, LogVector.EMPTY)));
+                    Outcome.DONE, vouchersOf(carry, run.shard(from), run.vector(), quorum, LogVector.EMPTY)));
         }
         Lineage had = quorum.stream().map(it -> it.body().whole()).reduce(Lineage.NONE, Lineage::raise);
         return bench.withSnapshot(snapshot -> {
@@ -181,11 +183,12 @@ final class Carrier {
                     })
                     .thenApply(done -> new Carried(
                             handover.outcome(),
-                            vouchersOf(carry, shard.loggedUpTo(snapshot.vector()), quorum, handover.keeperHad())));
+                            vouchersOf(carry, shard, snapshot.vector(), quorum, handover.keeperHad())));
         });
     }
 
-    private static List<Voucher> vouchersOf(Carry carry, LogVector upTo, List<Answer<Mark>> quorum, LogVector written) {
+    private static List<Voucher> vouchersOf(
+            Carry carry, ShardRecord from, LogVector vector, List<Answer<Mark>> quorum, LogVector written) {
         if (!carry.vouches()) {
             return List.of();
         }
@@ -197,9 +200,10 @@ final class Carrier {
                 .orElseThrow()
                 .raise(written);
         return List.of(new Voucher(
-                upTo,
+                from.loggedUpTo(vector),
                 Lineage.NONE.raise(keeper.shard().storage(), logged).within(shared),
-                keeper.lineage().within(shared).latest()));
+                keeper.lineage().within(shared).latest(),
+                Optional.of(from.lineage().latest())));
     }
 
     /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */

@@ -1,11 +1,7 @@
 package dev.decant.store.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.HashRange;
-import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
@@ -19,7 +15,6 @@ import dev.decant.store.format.Voucher;
 import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.ReplicaSnapshot;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -50,9 +45,7 @@ final class DoubtedRows {
     }
 
     CompletableFuture<Void> keep(List<Row> withheld) {
-        List<Row> documents = withheld.stream()
-                .filter(it -> it.isIntact() && it.isWritten() && !it.head().deleted())
-                .toList();
+        List<Row> documents = DoubtedFolder.documentsAmong(withheld);
         if (documents.isEmpty() || !carry.vouches()) {
             return Async.done();
         }
@@ -85,25 +78,34 @@ final class DoubtedRows {
                         .thenCombine(
                                 ofPurges(from),
                                 (heard, purged) -> Stream.concat(heard.stream(), purged.stream())
-                                        .map(it -> it.beside(mark, shared))
-                                        .reduce(mark.of(from.storage(), shared), LogVector::raise))
-                        .thenCombine(
-                                new EarlierHearings(bench, new LateRows(bench, snapshot, carry)).of(from, mark, shared),
-                                LogVector::raise)
-                        .thenCompose(vouched -> new ReopenedTables(bench.catalog())
-                                .has(carry.sieve().orElseThrow().table())
-                                .thenCompose(wasReopened -> bench.work(
-                                        Optional.of(carry.priority()),
-                                        () -> beyond(mark, vouched, shared, wasReopened)))));
+                                        .filter(it -> it.holdsBeside(mark, shared))
+                                        .toList())
+                        .thenCompose(vouchers -> unheard(mark, vouchers, shared)));
+    }
+
+    /** A table that was rolled back does not descend from the copies in between, so only vouchers show that it had their rows. */
+    private CompletableFuture<Predicate<Glance>> unheard(Lineage mark, List<Voucher> vouchers, HashRange shared) {
+        Shard from = carry.from();
+        LogVector logged =
+                vouchers.stream().map(Voucher::upTo).reduce(mark.of(from.storage(), shared), LogVector::raise);
+        Lineage filled = vouchers.stream().flatMap(it -> it.filled().stream()).reduce(Lineage.NONE, Lineage::raise);
+        return new EarlierHearings(bench, new LateRows(bench, snapshot, carry))
+                .of(from, mark, shared)
+                .thenCompose(earlier -> new ReopenedTables(bench.catalog())
+                        .has(carry.sieve().orElseThrow().table())
+                        .thenCompose(wasReopened -> bench.work(
+                                Optional.of(carry.priority()),
+                                () -> beyond(mark, logged.raise(earlier), filled, shared, wasReopened))));
     }
 
     /** What a fill brought is in no log, so all is in doubt if the table has lost that fill. A reopened storage keeps its id, so only positions show that, and the pieces of a fill that never ended have none. */
-    private Predicate<Glance> beyond(Lineage mark, LogVector vouched, HashRange shared, boolean wasReopened) {
+    private Predicate<Glance> beyond(
+            Lineage mark, LogVector vouched, Lineage vouchedFill, HashRange shared, boolean wasReopened) {
         boolean wasFilled = !snapshot.shard(carry.from()).table().isEmpty();
         return snapshot.originBeyond(carry.from(), vouched)
                         .filter(origin -> wasReopened
                                 ? wasFilled && mark.covers(origin.within(shared))
-                                : mark.descendsAs(origin.within(shared)))
+                                : mark.descendsAs(origin.within(shared)) || vouchedFill.descendsAs(origin.latest()))
                         .isPresent()
                 ? NewKeys.of(
                         snapshot,
@@ -148,22 +150,6 @@ final class DoubtedRows {
             throw new Unavailable("the replicas in %s to say whether rows of storage %s have been in the table"
                     .formatted(String.join(", ", silentSites), storage));
         }
-        return rows.isEmpty()
-                ? Async.done()
-                : Async.forEach(rows, 1, row -> {
-                            byte[] content =
-                                    (row.key().text() + "\n" + UTF_8.decode(row.document()) + "\n").getBytes(UTF_8);
-                            return bench.ports()
-                                    .disks()
-                                    .keepDoubted(
-                                            storage + "-" + HexFormat.of().toHexDigits(Key.digest(content)), content);
-                        })
-                        .thenRun(() -> bench.ports()
-                                .events()
-                                .record(
-                                        Event.DOUBTED_ROWS_KEPT,
-                                        carry.sieve().orElseThrow().notes(),
-                                        "%s: %d documents of storage %s are kept in doubted/"
-                                                .formatted(bench.run().self(), rows.size(), storage)));
+        return new DoubtedFolder(bench).save(carry.sieve().orElseThrow().notes(), storage, rows);
     }
 }

@@ -31,6 +31,10 @@ public final class ErasureCalls {
     public static final Call<ListMarkers, Outcome> LIST_MARKERS =
             TransferCalls.errand(115, "list-markers", Lane.STREAM, ListMarkers.class);
 
+    /** A purge that {@linkplain TransferCalls.Carry#savesAll saves all}. It has a code of its own, as earlier releases would save nothing. */
+    public static final Call<TransferCalls.Carry, Outcome> PURGE_STRAY =
+            TransferCalls.errand(116, "purge-stray", Lane.STREAM, TransferCalls.Carry.class);
+
     private ErasureCalls() {}
 
     private static Call<Erasure, Outcome> errand(int code, String name) {

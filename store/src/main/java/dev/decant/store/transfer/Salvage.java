@@ -267,6 +267,11 @@ final class Salvage {
                         from.unclaimed.add(shard);
                         return CompletableFuture.completedFuture(false);
                     }
+                    if (purge.filter(Carry::savesAll).isPresent()) {
+                        return new DoubtedFolder(bench)
+                                .saveAll(from.rows, purge.get(), run::isOpen)
+                                .thenApply(saved -> true);
+                    }
                     return Async.forEach(keepers.get(), 1, keeper -> {
                                 Handover handover = handover(from, shard, keeper, purge.flatMap(Carry::sieve));
                                 Way way = new Way(shard, keeper);

@@ -286,6 +286,11 @@ public final class TransferCalls {
             return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, other, vouches);
         }
 
+        /** Whether no table can take its rows, or vouch for any. */
+        boolean savesAll() {
+            return vouches && keepers.isEmpty();
+        }
+
         public Carry vouching(boolean does) {
             return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, sieve, does);
         }

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Answers the calls of moves, on one node. */
 public final class Transfers implements ShardCopier {
@@ -89,10 +90,11 @@ public final class Transfers implements ShardCopier {
         desk.on(TransferCalls.VERIFY, receiver::verify);
         desk.on(TransferCalls.REOPEN, (open, wanted) -> receiver.reopen(open));
         desk.on(TransferCalls.CARRY, carrier::carry);
-        desk.on(TransferCalls.PURGE, (purge, wanted) -> {
-            salvage.purgeIsOrdered(purge);
-            return carrier.purge(purge, wanted);
-        });
+        Stream.of(TransferCalls.PURGE, ErasureCalls.PURGE_STRAY)
+                .forEach(call -> desk.on(call, (purge, wanted) -> {
+                    salvage.purgeIsOrdered(purge);
+                    return carrier.purge(purge, wanted);
+                }));
         desk.on(
                 TransferCalls.RESTORE,
                 (restore, wanted) -> new ShardCopy(bench, restore.from(), restore.pace(), wanted)
