@@ -14,6 +14,8 @@
 
   <properties>
     <tests.compiler/>
+    <!-- End a chain in Async.detach or Async.whenEnded. -->
+    <ignoredFutures>ERROR</ignoredFutures>
   </properties>
 
   <dependencies>

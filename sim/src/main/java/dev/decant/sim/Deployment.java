@@ -12,6 +12,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.store.catalog.StoreClient;
@@ -133,10 +134,10 @@ public final class Deployment {
         ServerRole role =
                 new ServerRole(store.ports(), settings(machine, store.ports(), store.client()), store.client());
         clients.put(role, store.client());
-        role.sites()
+        Async.detach(role.sites()
                 .whenActive()
                 .thenRun(() -> firstServedAt.putIfAbsent(
-                        machine.site(), world.timeline().now()));
+                        machine.site(), world.timeline().now())));
         machine.afterEachTask(() -> afterServerTask.accept(machine, role));
         machine.execute(role::start);
         return role;

@@ -1,11 +1,7 @@
 package dev.decant.sim;
 
-import dev.decant.operations.batch.InvalidPlan;
-import dev.decant.protocol.RequestRefused;
-import dev.decant.protocol.documents.NotYet;
-import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.row.CorruptRow;
 import dev.decant.protocol.support.Async;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.machine.Machine;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,23 +44,14 @@ public final class SimulatedProcess<R> {
         CompletableFuture<T> answer = new CompletableFuture<>();
         AtomicInteger open = unanswered;
         open.incrementAndGet();
-        answer.whenComplete((result, failure) -> open.decrementAndGet());
-        machine.accept(() -> Async.call(() -> call.apply(asked)).whenComplete((result, failure) -> {
+        Async.whenEnded(answer, (result, failure) -> open.decrementAndGet());
+        machine.accept(() -> Async.whenEnded(Async.call(() -> call.apply(asked)), (result, failure) -> {
             if (failure == null) {
                 answer.complete(result);
                 return;
             }
-            Throwable cause = Async.cause(failure);
-            if (!(cause instanceof RequestRefused
-                    || cause instanceof InvalidPlan
-                    || cause instanceof Unavailable
-                    || cause instanceof CorruptRow
-                    || cause instanceof NotYet)) {
-                world.check(() -> {
-                    throw new AssertionError("a request to " + name + " met a bug: " + cause, cause);
-                });
-            }
-            answer.completeExceptionally(cause);
+            Answers.reportIfBug(failure);
+            answer.completeExceptionally(Async.cause(failure));
         }));
         return answer;
     }

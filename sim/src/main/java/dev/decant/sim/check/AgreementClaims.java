@@ -4,6 +4,7 @@ import dev.decant.operations.role.ServerRole;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
+import dev.decant.sim.machine.Answers;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Map;
@@ -41,7 +42,7 @@ final class AgreementClaims {
     private void ask(SimulatedProcess<ServerRole> server) {
         long askedAt = world.timeline().now();
         if (server.machine().isRunning() && server.role().isReady()) {
-            server.ask(role -> role.repairs().agreement()).thenAccept(byPlacement -> {
+            Answers.detach(server.ask(role -> role.repairs().agreement()).thenAccept(byPlacement -> {
                 // A placement that was just added may not be shown yet, and then nothing is said of it.
                 if (!world.backend().isFenced(server.site())
                         && world.backend().storages().stream().allMatch(it -> byPlacement.containsKey(it.placement()))
@@ -51,7 +52,7 @@ final class AgreementClaims {
                             .max(Comparator.naturalOrder())
                             .ifPresent(age -> agreeUpTo(askedAt - age.toNanos()));
                 }
-            });
+            }));
         }
     }
 

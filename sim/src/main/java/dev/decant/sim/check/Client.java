@@ -18,6 +18,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.machine.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,7 +103,7 @@ public final class Client {
                     Function<ServerRole, CompletableFuture<Version>> store = role -> document == null
                             ? role.documents().delete(reservation, () -> true)
                             : role.documents().put(reservation, document.getBytes(UTF_8), () -> true);
-                    world.timeline().after(late, () -> first.ask(store));
+                    world.timeline().after(late, () -> Answers.detach(first.ask(store)));
                     Request request = new Request(second, table, write.start(), write);
                     request.reserved = Optional.of(reservation.version());
                     return request.send(store, judge);

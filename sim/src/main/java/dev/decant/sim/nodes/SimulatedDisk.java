@@ -202,12 +202,14 @@ final class SimulatedDisk implements Disk {
     public CompletableFuture<Void> close() {
         isClosed = true;
         CompletableFuture<Void> closed = new CompletableFuture<>();
-        lastWrite.whenComplete((done, failed) -> workers.later(drive.latency(), () -> {
-            if (equals(folder.opening)) {
-                folder.opening = null;
-            }
-            closed.complete(null);
-        }));
+        Async.whenEnded(
+                lastWrite,
+                (done, failed) -> workers.later(drive.latency(), () -> {
+                    if (equals(folder.opening)) {
+                        folder.opening = null;
+                    }
+                    closed.complete(null);
+                }));
         return closed;
     }
 

@@ -3,6 +3,7 @@ package dev.decant.sim.nodes;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.EventQueue;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.SeededRandom;
@@ -249,10 +250,10 @@ public final class SimulatedNetwork {
             if (to.machine.isCrashed() && !dark.contains(address)) {
                 reset(address);
             }
-            to.machine.accept(() -> to.service.serve(request).thenAccept(bytes -> {
+            to.machine.accept(() -> Async.detach(to.service.serve(request).thenAccept(bytes -> {
                 to.open.remove(this);
                 onAnswer.accept(() -> travel(to.machine, caller, () -> answered(to.machine, bytes)));
-            }));
+            })));
         }
 
         void send() {

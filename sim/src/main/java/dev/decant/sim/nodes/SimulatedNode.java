@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.Trace;
 import dev.decant.store.format.NodeRef;
@@ -74,8 +75,9 @@ public final class SimulatedNode {
         note("STOPS");
         Machine run = machine;
         stopping = run;
-        run.accept(() -> node.stop()
-                .whenComplete((stopped, failure) -> run.execute(() -> {
+        run.accept(() -> Async.whenEnded(
+                node.stop(),
+                (stopped, failure) -> run.execute(() -> {
                     kill();
                     restart();
                 })));

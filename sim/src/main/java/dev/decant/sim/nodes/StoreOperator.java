@@ -4,9 +4,8 @@ import static java.time.Duration.ofSeconds;
 
 import dev.decant.mover.nodes.DeadMachines;
 import dev.decant.mover.nodes.NodeChanges;
-import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.Bugs;
+import dev.decant.sim.machine.Answers;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -91,9 +90,9 @@ public final class StoreOperator {
                     .forEach(it -> it.folder().clear());
         }
         // The word is for a whole site, and would also end a stall that has no cause.
-        waiting.stream().filter(site -> !hasNeedlessStall(site)).forEach(this::giveUpTheDead);
-        unlisted.forEach(
-                node -> order(node, changes -> changes.add(node.self())).thenRun(() -> unlisted.remove(node)));
+        waiting.stream().filter(site -> !hasNeedlessStall(site)).forEach(site -> Answers.detach(giveUpTheDead(site)));
+        unlisted.forEach(node ->
+                Answers.detach(order(node, changes -> changes.add(node.self())).thenRun(() -> unlisted.remove(node))));
         // A retired site has nobody to catch up from.
         store.nodes().stream()
                 .filter(node -> store.isFenced(node.site()))
@@ -173,8 +172,8 @@ public final class StoreOperator {
             SimulatedNode node, Function<NodeChanges, CompletableFuture<NodeChanges.Change>> check) {
         NodeChanges changes = new NodeChanges(clientIn(node.site()));
         return check.apply(changes).thenCompose(changes::order).whenComplete((change, failure) -> {
-            if (failure != null && !(Async.cause(failure) instanceof RequestRefused)) {
-                Bugs.reportIfBug(failure);
+            if (failure != null) {
+                Answers.reportIfBug(failure);
             }
         });
     }
@@ -198,7 +197,7 @@ public final class StoreOperator {
 
     private void record(Holder holder) {
         StoreClient client = clientIn(store.sites().indexOf(holder.site()));
-        client.directory().record(holder).whenComplete((recorded, failure) -> {
+        Async.whenEnded(client.directory().record(holder), (recorded, failure) -> {
             if (failure != null) {
                 client.loop().after(ofSeconds(1), () -> record(holder));
             }

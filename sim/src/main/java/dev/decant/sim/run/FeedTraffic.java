@@ -6,6 +6,7 @@ import dev.decant.sim.check.ErasureChecker;
 import dev.decant.sim.check.FeedConsumer;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.check.RecoveryChecks;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class FeedTraffic {
         ending.eventually("erased", () -> {
             String complaint = erasures.unfinished(primaries);
             if (!complaint.isEmpty()) {
-                consumers.stream().filter(FeedConsumer::hasFeed).forEach(FeedConsumer::drain);
+                consumers.stream().filter(FeedConsumer::hasFeed).forEach(it -> Answers.detach(it.drain()));
             }
             return complaint;
         });
@@ -58,7 +59,7 @@ final class FeedTraffic {
             if (consumer.hasFeed()) {
                 read(consumer);
             } else {
-                consumer.create();
+                Answers.detach(consumer.create());
             }
             keepReading(consumer, longestGap);
         });
@@ -70,10 +71,12 @@ final class FeedTraffic {
                         random.nextInt(segments),
                         segments,
                         random.oneOf(1, 3, 100, 100),
-                        Duration.ofMillis(random.oneOf(0, 0, 1_000)))
+                        Answers.detach(Duration.ofMillis(random.oneOf(0, 0, 1_000))))
                 .thenAccept(page -> {
                     for (int left = random.oneOf(0, 1, 1, 1, 2); left > 0; left--) {
-                        later(Duration.ofMillis(random.oneOf(10, 10, 10_000)), () -> consumer.acknowledge(page));
+                        later(
+                                Duration.ofMillis(random.oneOf(10, 10, 10_000)),
+                                () -> Answers.detach(consumer.acknowledge(page)));
                     }
                 });
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.nodes.NodeChanges;
 import dev.decant.protocol.support.Async;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.store.format.Group;
@@ -31,37 +32,37 @@ record MachineChanges(Nemesis nemesis, SimulatedStore store) {
     }
 
     void drain(SimulatedNode node) {
-        order(node, "being DRAINED", changes -> changes.drain(node.self().name()))
-                .thenRun(() -> switchOffOnceDrained(node));
+        Answers.detach(order(
+                        node,
+                        "being DRAINED",
+                        changes -> changes.drain(node.self().name()))
+                .thenRun(() -> switchOffOnceDrained(node)));
     }
 
     void replace(SimulatedNode node) {
-        add(node).thenRun(() -> drain(node));
+        Answers.detach(add(node).thenRun(() -> drain(node)));
     }
 
     /** It returns a little later, with its disk. */
     void removeWhileDown(SimulatedNode node) {
         if (requireNonNull(store.shape().rings().get(node.self().ring())) >= Group.FULL_SEATS) {
-            add(node);
+            Answers.detach(add(node));
             node.kill();
-            remove(node).whenComplete((removed, failure) -> nemesis.later(nemesis.aWhile(), node::restart));
+            Async.whenEnded(remove(node), (removed, failure) -> nemesis.later(nemesis.aWhile(), node::restart));
         }
     }
 
     private void switchOffOnceDrained(SimulatedNode node) {
         nemesis.later(
                 LOOK_EVERY_NANOS,
-                () -> store.operator()
-                        .clientIn(node.site())
-                        .nodes()
-                        .standingOf(node.self())
-                        .whenComplete((standing, failure) -> {
+                () -> Async.whenEnded(
+                        store.operator().clientIn(node.site()).nodes().standingOf(node.self()), (standing, failure) -> {
                             if (failure != null || standing.stage() == Standing.Stage.DRAINING) {
                                 switchOffOnceDrained(node);
                             } else if (standing.stage() == Standing.Stage.DRAINED) {
-                                remove(node)
+                                Answers.detach(remove(node)
                                         .thenRun(() -> nemesis.later(
-                                                0, () -> nemesis.nodeFaults().switchOff(node)));
+                                                0, () -> nemesis.nodeFaults().switchOff(node))));
                             }
                         }));
     }

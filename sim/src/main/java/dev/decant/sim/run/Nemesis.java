@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 
 import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
@@ -121,7 +122,7 @@ final class Nemesis {
         Machine machine = server.machine();
         if (machine.isRunning()) {
             world.trace().note(server, () -> "STOPS");
-            machine.accept(server.role()::stop);
+            machine.accept(() -> Async.detach(server.role().stop()));
             world.timeline().after(random.nextLong(ofSeconds(3).toNanos()), () -> {
                 machine.crash();
                 server.restart();

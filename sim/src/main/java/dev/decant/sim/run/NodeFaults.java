@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.nodes.CatalogLoss;
 import dev.decant.sim.nodes.Drive;
@@ -181,7 +182,11 @@ final class NodeFaults {
 
     private void changeMachines() {
         random.<Consumer<SimulatedNode>>oneOf(
-                        machines::add, machines::drain, machines::replace, machines::replace, machines::list)
+                        node -> Answers.detach(machines.add(node)),
+                        machines::drain,
+                        machines::replace,
+                        machines::replace,
+                        node -> Answers.detach(machines.list(node)))
                 .accept(anyNode());
     }
 

@@ -9,6 +9,7 @@ import dev.decant.sim.check.KeyRequest.Wish;
 import dev.decant.sim.check.KeyWishes;
 import dev.decant.sim.check.RoundClient;
 import dev.decant.sim.check.Violation;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +65,7 @@ final class RoundTraffic {
         SimulatedProcess<ServerRole> reader = random.pick(deployment.serversOf(site));
         if (Traffic.bothersWith(reader, random)) {
             Duration ttl = key.equals(KEYS.get(0)) ? Duration.ZERO : Duration.ofSeconds(random.oneOf(1, 15));
-            client.send(reader, table, key, Wish.GET).thenAccept(read -> {
+            Answers.detach(client.send(reader, table, key, Wish.GET).thenAccept(read -> {
                 // A document that is to expire is mostly left alone, or none would.
                 boolean rests = !ttl.isZero() && read.status() == KeyRequest.Status.OK && random.chance(0.9);
                 for (int writers = rests ? 0 : random.oneOf(1, 2, 4); writers > 0; writers--) {
@@ -72,7 +73,7 @@ final class RoundTraffic {
                             random.oneOf(1, 5, 500) * 1_000_000L,
                             () -> write(reader, table, key, KeyWishes.after(read, ttl, random), read));
                 }
-            });
+            }));
         }
     }
 
@@ -84,7 +85,7 @@ final class RoundTraffic {
                     && read.status() != KeyRequest.Status.UNKNOWN
                     && !mayFail.test(table);
             boolean mayBeJoining = !deployment.mustServe(server);
-            client.send(server, table, key, wish)
+            Answers.detach(client.send(server, table, key, wish)
                     // A server that has yet to hear that its site serves says to use another.
                     .thenCompose(told -> hasFailed.test(told) && mayBeJoining
                             ? client.send(reader, table, key, wish)
@@ -93,14 +94,14 @@ final class RoundTraffic {
                         if (hasFailed.test(told)) {
                             throw new Violation("availability", "%s of %s/%s failed", wish, table, key.text());
                         }
-                    }));
+                    })));
             return;
         }
-        client.reserve(random.pick(servers), table, key, wish).thenAccept(tries -> {
+        Answers.detach(client.reserve(random.pick(servers), table, key, wish).thenAccept(tries -> {
             for (long spread :
                     List.of(1_000_000L, 1_000_000_000L, 60_000_000_000L).subList(0, random.oneOf(1, 2, 3))) {
-                later(spread, () -> tries.at(random.pick(servers)));
+                Answers.detach(later(spread, () -> tries.at(random.pick(servers))));
             }
-        });
+        }));
     }
 }

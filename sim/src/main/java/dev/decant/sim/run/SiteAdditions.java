@@ -1,5 +1,6 @@
 package dev.decant.sim.run;
 
+import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
 import dev.decant.store.format.Group;
@@ -40,7 +41,7 @@ final class SiteAdditions {
                     .pick(deployment.serversOf(
                             world.random().nextInt(world.sites().size() - 1)));
             List<NodeRef> given = rivals == 1 ? nodes : List.of();
-            server.ask(role -> role.siteCommands().add(site, given, false)).whenComplete((added, failure) -> {
+            Async.whenEnded(server.ask(role -> role.siteCommands().add(site, given, false)), (added, failure) -> {
                 // A call without nodes also succeeds if it has found none, and the site is then only expected.
                 isAdded |= failure == null && !given.isEmpty();
                 world.trace()

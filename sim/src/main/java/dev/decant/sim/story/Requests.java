@@ -23,6 +23,7 @@ import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.check.FeedConsumer;
+import dev.decant.sim.machine.Answers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -277,6 +278,7 @@ final class Requests {
     }
 
     private static String describe(Throwable failure) {
+        Answers.reportIfBug(failure);
         Throwable cause = Async.cause(failure);
         if (cause instanceof RequestRefused refusal) {
             return "refused: " + refusal.code();

@@ -10,6 +10,7 @@ import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
 import dev.decant.sim.check.Violation;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.machine.SeededRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -71,13 +72,13 @@ final class SteadyMoves {
                 Optional.of(drawShards(random)),
                 Order.Terms.retaining(Duration.ofSeconds(random.oneOf(0, 0, 20))),
                 Optional.empty());
-        anyServer()
+        Answers.detach(anyServer()
                 .ask(role -> role.moves().start(TableRef.named(table), request, "operator"))
                 .thenAccept(move -> {
                     if (moving.add(table)) {
                         follow(table, move.order(), move.from());
                     }
-                });
+                }));
     }
 
     boolean haveEnded() {
@@ -98,7 +99,7 @@ final class SteadyMoves {
         String[] complaint = {"no server tells of the move of " + table};
         watch.expect(
                 () -> {
-                    anyServer()
+                    Answers.detach(anyServer()
                             .ask(role -> role.moves().status(table, order.moveId()))
                             .thenAccept(move -> complaint[0] = move.step() == Step.PURGED
                                     ? ""
@@ -107,7 +108,7 @@ final class SteadyMoves {
                                                     move.id(),
                                                     table,
                                                     move.state(),
-                                                    move.waitingFor().orElse("nothing")));
+                                                    move.waitingFor().orElse("nothing"))));
                     return complaint[0];
                 },
                 () -> {

@@ -18,6 +18,7 @@ import dev.decant.sim.campaign.Simulator;
 import dev.decant.sim.check.Client;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.check.Violation;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.machine.SeededRandom;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.run.Run;
@@ -137,7 +138,8 @@ public final class WideRun {
                 : random.chance(0.1)
                         ? client.delete(server, table, key)
                         : client.put(server, table, key, "d" + documents++);
-        answer.whenComplete((answered, failure) -> watch.count(failure == null ? "request-served" : "request-failed"));
+        Async.whenEnded(
+                answer, (answered, failure) -> watch.count(failure == null ? "request-served" : "request-failed"));
     }
 
     private void askAge() {
@@ -146,9 +148,9 @@ public final class WideRun {
         if (!server.role().isReady()) {
             return;
         }
-        server.ask(role -> role.repairs().agreement())
+        Answers.detach(server.ask(role -> role.repairs().agreement())
                 .thenAccept(
-                        all -> world.check(() -> expectRecent(RepairWatermark.ofAll(all.values().stream()), askedAt)));
+                        all -> world.check(() -> expectRecent(RepairWatermark.ofAll(all.values().stream()), askedAt))));
     }
 
     private void expectRecent(RepairWatermark agreed, long askedAt) {
@@ -173,10 +175,10 @@ public final class WideRun {
     private <T> CompletableFuture<T> insist(
             int site, Function<SimulatedProcess<ServerRole>, CompletableFuture<T>> call) {
         CompletableFuture<T> answer = new CompletableFuture<>();
-        call.apply(random.pick(deployment.serversOf(site))).thenAccept(answer::complete);
+        Answers.detach(call.apply(random.pick(deployment.serversOf(site))).thenAccept(answer::complete));
         world.timeline().after(TRY_AGAIN_AFTER.toNanos(), () -> {
             if (!answer.isDone()) {
-                insist(site, call).thenAccept(answer::complete);
+                Answers.detach(insist(site, call).thenAccept(answer::complete));
             }
         });
         return answer;
