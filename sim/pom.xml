@@ -14,7 +14,7 @@
 
   <properties>
     <tests.compiler/>
-    <!-- End a chain in Async.detach or Async.whenEnded. -->
+    <!-- End a chain in Answers.detach, Async.detach or Async.whenEnded. -->
     <ignoredFutures>ERROR</ignoredFutures>
   </properties>
 

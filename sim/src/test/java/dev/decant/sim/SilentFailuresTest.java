@@ -3,9 +3,11 @@ package dev.decant.sim;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.check.Violation;
+import dev.decant.sim.machine.Answers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,21 @@ class SilentFailuresTest {
         assertThatThrownBy(() -> world.runFor(Duration.ofSeconds(1)))
                 .isInstanceOf(Violation.class)
                 .hasMessageContainingAll("broken", "SilentFailuresTest.java");
+    }
+
+    @Test
+    void aFailedCheckOfAnAnswerThatNobodyAwaitsEndsTheRun() {
+        World world = World.small(1, List.of("east"));
+        Answers.detach(failedFuture(TableRef.named("t").notFound()));
+        world.runFor(Duration.ofSeconds(1));
+
+        Answers.detach(Async.done().thenRun(() -> {
+            throw new Violation("P1", "broken");
+        }));
+
+        assertThatThrownBy(() -> world.runFor(Duration.ofSeconds(1)))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("P1: broken");
     }
 
     @Test

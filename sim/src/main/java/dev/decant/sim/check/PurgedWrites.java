@@ -6,10 +6,14 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
 import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker.Owner;
+import dev.decant.sim.nodes.DiskImage;
 import dev.decant.sim.nodes.Member;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardRecord;
+import dev.decant.store.format.Voucher;
+import dev.decant.store.replica.ReplicaSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,10 +31,16 @@ final class PurgedWrites implements Trios.Listener {
     /** The acknowledged writes that one replica of a site had in a storage when its purge began. */
     record Held(int site, Owner owner, int mark, Map<Key, Version> writes, List<Member> holders) {}
 
+    /** A replica has purged a shard of that disk, after so many losses of its folder. */
+    private record Purge(Member member, int replacements, Shard shard, DiskImage before, DiskImage after) {}
+
+    private record Doubted(String table, int incarnation, String key, String document) {}
+
     private final InvariantChecker checker;
     private final World world;
     private final List<Held> held = new ArrayList<>();
-    private final Set<String> doubted = new HashSet<>();
+    private final List<Purge> purges = new ArrayList<>();
+    private final Set<Doubted> doubted = new HashSet<>();
 
     PurgedWrites(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -49,46 +59,97 @@ final class PurgedWrites implements Trios.Listener {
         return held.get(held.size() - 1);
     }
 
-    /** A document that the table has had, and has lost to no fault, was deleted. */
     @Override
-    public void doubted(SimulatedNode node, String name, String content) {
-        String document = content.split("\n", -1)[1];
-        doubted.add(document);
-        world.check(() -> checker.tables()
-                .forEach(table -> checker.history(table).ifAcknowledged(document, (key, write) -> {
-                    if (content.startsWith(key.text() + "\n")
-                            && !mayBePassedOver(table, key, write)
-                            && !world.backend().isFenced(node.site())
-                            && !cannotTell(node, name, key, write)) {
-                        throw new Violation(
-                                "erased",
-                                "%s has saved %s/%s at %s as doubted/%s, though no fault took it",
-                                node,
-                                table,
-                                key.text(),
-                                write,
-                                name);
-                    }
-                })));
+    public void erased(Member member, Shard shard, DiskImage before) {
+        purges.add(new Purge(
+                member,
+                member.folder().replacements(),
+                shard,
+                before,
+                member.folder().image()));
     }
 
-    /** No collection hears a disk while it is lost, and no erasure waits for a removed node. */
-    private boolean cannotTell(SimulatedNode node, String file, Key key, Version write) {
-        Shard shard = world.backend().storages().stream()
-                .filter(it -> file.startsWith(it.id()))
-                .map(it -> Shard.of(it, key.hash()))
-                .findAny()
-                .orElseThrow();
+    @Override
+    public void doubted(SimulatedNode node, String name, String content) {
+        String[] lines = content.split("\n", -1);
+        world.check(() -> expectCause(
+                node,
+                checker.owners().stream()
+                        .filter(it -> name.startsWith(it.storage().id()))
+                        .findAny()
+                        .orElseThrow(),
+                lines[0],
+                lines[1]));
+    }
+
+    /** A document that the table has had, and has lost to no fault, was deleted. */
+    private void expectCause(SimulatedNode node, Owner owner, String savedKey, String document) {
+        String table = owner.table();
+        doubted.add(new Doubted(table, owner.incarnation(), savedKey, document));
+        checker.history(table).ifAcknowledged(document, (key, write) -> {
+            if (key.text().equals(savedKey)
+                    && !mayBePassedOver(table, key, write)
+                    && !world.backend().isFenced(node.site())
+                    && !cannotTell(node, Shard.of(owner.storage(), key.hash()), key, write)) {
+                throw new Violation(
+                        "erased",
+                        "%s has saved %s/%s at %s from %s in doubted/, though no fault took it",
+                        node,
+                        table,
+                        key.text(),
+                        write,
+                        owner.storage());
+            }
+        });
+    }
+
+    /** No collection hears a disk while it is lost, and no erasure waits for a removed node. Then only another's purge can tell. */
+    private boolean cannotTell(SimulatedNode node, Shard shard, Key key, Version write) {
         List<Member> replicas = world.nodes().trios().all().stream()
                 .filter(it -> it.group() == shard.group())
                 .flatMap(it -> it.members().stream())
                 .toList();
+        List<Member> own =
+                replicas.stream().filter(it -> it.node().equals(node)).toList();
         // A replica that has lost its seal takes the row from another's old disk.
-        return (replicas.stream()
-                                .anyMatch(it ->
-                                        it.node().equals(node) && it.folder().replacements() > 0)
-                        && replicas.stream().anyMatch(it -> it.folder().wasLostWith(shard, key, write)))
-                || checker.erasures().hasEndedWithout(node, shard);
+        boolean isFromOldDisk = own.stream().anyMatch(it -> it.folder().replacements() > 0)
+                && replicas.stream().anyMatch(it -> it.folder().wasPutBackWith(shard, key, write));
+        return (isFromOldDisk || checker.erasures().hasEndedWithout(node, shard))
+                && purges.stream()
+                        .noneMatch(it -> it.shard.equals(shard)
+                                && it.before
+                                        .wholeRow(shard, key)
+                                        .filter(row -> row.version().compareTo(write) >= 0)
+                                        .isPresent()
+                                && replicas.stream().anyMatch(witness -> remembers(witness, it))
+                                && own.stream().allMatch(saver -> hadEntries(it, saver, key)));
+    }
+
+    /** A join copies the voucher. */
+    private boolean remembers(Member member, Purge purge) {
+        Optional<Voucher> kept = voucherOn(member.folder().image(), purge.shard);
+        return ((member.equals(purge.member) && member.folder().replacements() == purge.replacements)
+                        || (kept.isPresent() && kept.equals(voucherOn(purge.after, purge.shard))))
+                && !member.node().isOut()
+                && !world.nodes().trios().of(member).isSuperseded(member)
+                && !world.backend().isFenced(member.node().site());
+    }
+
+    private static Optional<Voucher> voucherOn(DiskImage disk, Shard shard) {
+        return disk.shards().stream()
+                .filter(it -> it.shard().equals(shard))
+                .findAny()
+                .flatMap(ShardRecord::voucher);
+    }
+
+    private static boolean hadEntries(Purge purge, Member saver, Key key) {
+        long group = purge.shard.group();
+        try (ReplicaSnapshot theirs = ReplicaSnapshot.of(group, purge.before);
+                ReplicaSnapshot own = ReplicaSnapshot.of(group, saver.folder().image())) {
+            return own.loggedBeyond(purge.shard, theirs.vector(), Integer.MAX_VALUE)
+                    .filter(it -> !it.keys().contains(key))
+                    .isPresent();
+        }
     }
 
     void expectIn(Map<String, Optional<Storage>> primaries, List<String> sites) {
@@ -129,7 +190,9 @@ final class PurgedWrites implements Trios.Listener {
                         .anyMatch(it -> it.number() >= by.mark && it.site() == by.site && it.took(key, write))
                 || (found.isEmpty()
                         && mayBePassedOver(table, key, write)
-                        && history.documentOf(write).map(doubted::contains).orElse(true)
+                        && history.documentOf(write)
+                                .map(it -> doubted.contains(new Doubted(table, by.owner.incarnation(), key.text(), it)))
+                                .orElse(true)
                         && (checker.erasures().isLostSinceCollecting(table, key, write)
                                 || by.holders.stream()
                                         .anyMatch(it -> it.folder().replacements() > 0

@@ -24,6 +24,7 @@ import dev.decant.sim.nodes.Trio;
 import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Group;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,9 +46,13 @@ public final class RoundClient {
     private final World world;
     private final Map<Name, RoundHistory> histories = new LinkedHashMap<>();
 
-    /** By site, since when two old disks may have taken its ballots back unnoticed, or it has been without a catalog for good. */
-    private final Map<Integer, Long> excusedSince = new HashMap<>();
+    /** By site, since when it has been without a catalog for good. */
+    private final Map<Integer, Long> abandonedSince = new HashMap<>();
 
+    /** By site, since when two old disks may have taken a key's ballots back unnoticed. */
+    private final Map<Integer, Map<Name, Long>> takenBackSince = new HashMap<>();
+
+    private final Set<Name> requested = new LinkedHashSet<>();
     private long reservations;
 
     /** A request whose tries may go to any server of its site, at any time. */
@@ -61,13 +66,14 @@ public final class RoundClient {
         world.nodes().trios().listen(new Trios.Listener() {
             @Override
             public void isBeyondTheLimit(Trio trio) {
-                if ((Group.isOfBallots(trio.group()) && trio.hasOldDisk())
-                        || world.backend().isAbandoned(trio.site())) {
-                    world.nodes()
-                            .guests()
-                            .usersOf(trio)
-                            .forEach(site -> excusedSince.putIfAbsent(
-                                    site, world.timeline().now()));
+                long now = world.timeline().now();
+                for (int site : world.nodes().guests().usersOf(trio)) {
+                    if (world.backend().isAbandoned(site)) {
+                        abandonedSince.putIfAbsent(site, now);
+                    } else if (Group.isOfBallots(trio.group()) && trio.hasOldDisk()) {
+                        Map<Name, Long> since = takenBackSince.computeIfAbsent(site, first -> new HashMap<>());
+                        histories.keySet().forEach(name -> since.putIfAbsent(name, now));
+                    }
                 }
             }
         });
@@ -193,12 +199,14 @@ public final class RoundClient {
     }
 
     /** Of the incarnation that the server goes by. */
-    private static Name nameAt(SimulatedProcess<ServerRole> server, String table, Key key) {
+    private Name nameAt(SimulatedProcess<ServerRole> server, String table, Key key) {
         int[] incarnation = {1};
         server.role()
                 .forEachCachedView(
                         (name, view) -> incarnation[0] = name.equals(table) ? view.incarnation() : incarnation[0]);
-        return new Name(TableRef.of(table, incarnation[0]), key);
+        Name name = new Name(TableRef.of(table, incarnation[0]), key);
+        requested.add(name);
+        return name;
     }
 
     public void check() {
@@ -211,20 +219,35 @@ public final class RoundClient {
         return checker.excuses()
                 .lossesOf(name.table.name())
                 .filter(it -> it.site() == site
+                        && name.table.allows(checker.ownerOf(it.storage()).incarnation())
                         && (it.isOfHost()
                                 || it.had().keySet().stream()
                                         .anyMatch(key -> key.text().equals(name.key.text()))))
                 .map(Excuses.Loss::nanos)
-                .reduce(excusedSince.getOrDefault(site, Long.MAX_VALUE), Math::min);
+                .reduce(
+                        Math.min(
+                                abandonedSince.getOrDefault(site, Long.MAX_VALUE),
+                                takenBackSince.getOrDefault(site, Map.of()).getOrDefault(name, Long.MAX_VALUE)),
+                        Math::min);
     }
 
+    /** For a new key, and for each that has met the faults. */
     void expectService(SimulatedProcess<ServerRole> server, TableRef table) {
+        expectService(server, new Name(table, key(server.toString())), EnumSet.of(Status.OK));
+        for (Name name : requested) {
+            if (name.table.equals(table)) {
+                // Another site's deletion may still be on its way.
+                expectService(server, name, EnumSet.of(Status.OK, Status.NOT_FOUND));
+            }
+        }
+    }
+
+    private void expectService(SimulatedProcess<ServerRole> server, Name name, Set<Status> right) {
         for (Verb verb : List.of(Verb.PUT, Verb.PATCH, Verb.GET, Verb.DELETE)) {
-            Told told = world.await(send(
-                    server, new Name(table, key(server.toString())), new Wish(verb, Condition.ALWAYS, Duration.ZERO)));
-            if (told.status() != Status.OK) {
+            Told told = world.await(send(server, name, new Wish(verb, Condition.ALWAYS, Duration.ZERO)));
+            if (!right.contains(told.status())) {
                 throw new Violation(
-                        "availability", "after the recovery, a %s of %s at %s is told %s", verb, table, server, told);
+                        "availability", "after the recovery, a %s of %s at %s is told %s", verb, name, server, told);
             }
         }
     }

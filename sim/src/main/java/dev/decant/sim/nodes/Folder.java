@@ -43,8 +43,8 @@ public final class Folder {
     private final Map<Shard, ShardState> states = new HashMap<>();
     private DiskImage image = DiskImage.EMPTY;
 
-    /** Its files before and after each time that a fault has given it others. */
-    private final List<DiskImage> aroundLosses = new ArrayList<>();
+    /** The files that faults have given it. */
+    private final List<DiskImage> replacements = new ArrayList<>();
 
     Folder(long cluster, ReplicaId replica, Drive drive) {
         this.cluster = cluster;
@@ -109,12 +109,12 @@ public final class Folder {
 
     /** How often a fault has given it other files. */
     public int replacements() {
-        return aroundLosses.size() / 2;
+        return replacements.size();
     }
 
-    /** Whether files that a fault has taken from it, or put back, had that very write. */
-    public boolean wasLostWith(Shard shard, Key key, Version write) {
-        return aroundLosses.stream()
+    /** Whether files that were put back had that very write. */
+    public boolean wasPutBackWith(Shard shard, Key key, Version write) {
+        return replacements.stream()
                 .flatMap(it -> it.row(shard, key).stream())
                 .anyMatch(it -> it.version().equals(write));
     }
@@ -123,7 +123,7 @@ public final class Folder {
     public void replace(DiskImage other) {
         if (!image.equals(other)) {
             drive.watcher.losing(this);
-            aroundLosses.addAll(List.of(image, other));
+            replacements.add(other);
             image = other;
             deleted = DiskImage.EMPTY;
             states.clear();

@@ -76,7 +76,7 @@ public final class SimulatedNode {
         Machine run = machine;
         stopping = run;
         run.accept(() -> Async.whenEnded(
-                node.stop(),
+                Async.bestEffort(node.stop()),
                 (stopped, failure) -> run.execute(() -> {
                     kill();
                     restart();

@@ -199,6 +199,7 @@ public final class StoreOperator {
         StoreClient client = clientIn(store.sites().indexOf(holder.site()));
         Async.whenEnded(client.directory().record(holder), (recorded, failure) -> {
             if (failure != null) {
+                Answers.reportIfBug(failure);
                 client.loop().after(ofSeconds(1), () -> record(holder));
             }
         });

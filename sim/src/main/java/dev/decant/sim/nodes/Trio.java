@@ -203,6 +203,10 @@ public final class Trio {
                                 (orTheRemoved ? it.node().isOut() : it.node().isDead()) && !isSuperseded(it));
     }
 
+    public boolean mayAnswer(Shard shard) {
+        return !answeringQuorums(shard).isEmpty();
+    }
+
     public boolean isReadable(Shard shard) {
         return !servingQuorums(shard).isEmpty();
     }

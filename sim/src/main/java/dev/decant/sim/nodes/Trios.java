@@ -49,7 +49,7 @@ public final class Trios implements Drive.Watcher {
         /** A node has saved this file in {@code doubted/}. */
         default void doubted(SimulatedNode node, String name, String content) {}
 
-        /** Told of each broken trio, at each loss of a disk or a site. */
+        /** Told of each broken trio, at each loss of a site, or of a disk of its group. */
         default void isBeyondTheLimit(Trio trio) {}
     }
 
@@ -235,7 +235,7 @@ public final class Trios implements Drive.Watcher {
         for (Row row : catalog.rows(Shard.ofCatalog(Group.CATALOG), new HashRange(FENCES, FENCES + 1))) {
             if (!Lines.toMetadata(row).key().startsWith("+")
                     && store.fenceSeen(Tagged.decode(Charter.Fence.class, row.lineValue()))) {
-                excuse();
+                excuse(all());
             }
         }
     }
@@ -259,11 +259,11 @@ public final class Trios implements Drive.Watcher {
                             () -> "is BEYOND THE LIMIT in "
                                     + WireCall.briefGroup(member.id().group()));
         }
-        excuse();
+        excuse(all().stream().filter(it -> it.group() == member.id().group()).toList());
     }
 
-    private void excuse() {
-        for (Trio trio : all()) {
+    private void excuse(List<Trio> touched) {
+        for (Trio trio : touched) {
             if (trio.isBroken()) {
                 if (trio.group() == Group.CATALOG && store.isFenced(trio.site())) {
                     abandoned.add(trio.site());

@@ -67,18 +67,18 @@ final class FeedTraffic {
 
     private void read(FeedConsumer consumer) {
         int segments = random.oneOf(1, 1, 1, 2);
-        consumer.read(
+        Answers.detach(consumer.read(
                         random.nextInt(segments),
                         segments,
                         random.oneOf(1, 3, 100, 100),
-                        Answers.detach(Duration.ofMillis(random.oneOf(0, 0, 1_000))))
+                        Duration.ofMillis(random.oneOf(0, 0, 1_000)))
                 .thenAccept(page -> {
                     for (int left = random.oneOf(0, 1, 1, 1, 2); left > 0; left--) {
                         later(
                                 Duration.ofMillis(random.oneOf(10, 10, 10_000)),
                                 () -> Answers.detach(consumer.acknowledge(page)));
                     }
-                });
+                }));
     }
 
     private void later(Duration atMost, Runnable action) {

@@ -57,6 +57,9 @@ record MachineChanges(Nemesis nemesis, SimulatedStore store) {
                 LOOK_EVERY_NANOS,
                 () -> Async.whenEnded(
                         store.operator().clientIn(node.site()).nodes().standingOf(node.self()), (standing, failure) -> {
+                            if (failure != null) {
+                                Answers.reportIfBug(failure);
+                            }
                             if (failure != null || standing.stage() == Standing.Stage.DRAINING) {
                                 switchOffOnceDrained(node);
                             } else if (standing.stage() == Standing.Stage.DRAINED) {

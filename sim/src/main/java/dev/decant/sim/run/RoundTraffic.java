@@ -100,7 +100,7 @@ final class RoundTraffic {
         Answers.detach(client.reserve(random.pick(servers), table, key, wish).thenAccept(tries -> {
             for (long spread :
                     List.of(1_000_000L, 1_000_000_000L, 60_000_000_000L).subList(0, random.oneOf(1, 2, 3))) {
-                Answers.detach(later(spread, () -> tries.at(random.pick(servers))));
+                later(spread, () -> Answers.detach(tries.at(random.pick(servers))));
             }
         }));
     }
