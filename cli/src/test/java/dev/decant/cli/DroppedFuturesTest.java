@@ -25,10 +25,8 @@ import org.objectweb.asm.Type;
 class DroppedFuturesTest {
     @Test
     void everyChainEndsWhereItsFailureIsHeard() throws IOException {
-        List<JavaClass> classes = new ClassFileImporter()
-                .withImportOption(DO_NOT_INCLUDE_TESTS).importPackages("dev.decant").stream()
-                        .filter(it -> !it.getPackageName().startsWith("dev.decant.sim"))
-                        .toList();
+        List<JavaClass> classes = List.copyOf(
+                new ClassFileImporter().withImportOption(DO_NOT_INCLUDE_TESTS).importPackages("dev.decant"));
 
         assertThat(dropsIn(classes))
                 .as("end these in Async.detach or Async.whenEnded")
