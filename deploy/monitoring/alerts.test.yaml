@@ -229,3 +229,15 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="DecantCorruptRow", site="a"}', value: 1}]
+
+  - name: one site can check no token, and another has lost only a server
+    interval: 1m
+    input_series:
+      - {series: 'up{job="decant", site="a", instance="server"}', values: 0+0x3}
+      - {series: 'up{job="decant", site="a", instance="mover"}', values: 0+0x3}
+      - {series: 'up{job="decant", site="b", instance="server"}', values: 0+0x3}
+      - {series: 'up{job="decant", site="b", instance="mover"}', values: 1+0x3}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="DecantSiteUnseen", site="a"}', value: 1}]

@@ -107,6 +107,14 @@ groups:
         annotations:
           summary: "Some site has no report from {{ $labels.of }}: it is cut off, or has no mover. Moves wait, and documents are still served."
 
+      # Without its catalog a site can check no token, so the metrics of the rules above vanish just when they matter.
+      - alert: DecantSiteUnseen
+        expr: max by (site) (up{job="decant"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No server or mover in {{ $labels.site }} gives its metrics. The catalog's ring may have lost its quorum, or this token has ended."
+
       - alert: DecantNotReady
         expr: decant_ready == 0 or up{job="decant"} == 0
         for: 5m
