@@ -41,6 +41,7 @@ final class CallerSocket extends FramedSocket {
     private final SendBudget budget;
     private final Hello hello;
     private final long dialedAt;
+    private final Congestion congestion;
     private final Map<Long, OpenCall> calls = new HashMap<>();
     private long lastId;
     /** The calls beyond it are the queue, so one that times out there is never sent. */
@@ -63,6 +64,7 @@ final class CallerSocket extends FramedSocket {
         this.budget = budget;
         this.hello = hello;
         this.dialedAt = loop.nanos();
+        this.congestion = new Congestion(dialedAt);
     }
 
     void call(byte[] request, long now, Duration timeout, CompletableFuture<byte[]> answer) {
@@ -135,6 +137,7 @@ final class CallerSocket extends FramedSocket {
     @Override
     void onHeard() {
         heardAt = loop.nanos();
+        congestion.heard(heardAt, isWithinFrame());
         owedSince = heardAt;
         isOwed = hasCalls();
     }
@@ -190,6 +193,10 @@ final class CallerSocket extends FramedSocket {
 
     long silentNanos(long now) {
         return isOwed && !isEnded() ? now - owedSince : 0;
+    }
+
+    boolean isCongested() {
+        return !isEnded() && congestion.holdsAt(loop.nanos());
     }
 
     boolean hasCalls() {

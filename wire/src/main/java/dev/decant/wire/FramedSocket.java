@@ -124,6 +124,10 @@ abstract class FramedSocket extends ChannelInboundHandlerAdapter {
         return requireNonNull(channel);
     }
 
+    final boolean isWithinFrame() {
+        return head != null;
+    }
+
     final boolean isEnded() {
         return isEnded;
     }

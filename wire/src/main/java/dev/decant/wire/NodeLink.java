@@ -71,6 +71,10 @@ final class NodeLink {
         socket.call(request, usedAt, timeout, answer);
     }
 
+    boolean isCongested() {
+        return socket.isCongested();
+    }
+
     void close(String why) {
         isClosed = true;
         forget.run();

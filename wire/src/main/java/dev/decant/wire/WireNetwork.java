@@ -42,13 +42,23 @@ public final class WireNetwork implements Network, AutoCloseable {
                 throw new Unavailable("a request has " + request.length + " bytes, and the most is " + MOST_BYTES);
             }
             links.computeIfAbsent(
-                            new Dialer.Target(address, lane, isFar && lane == Lane.STREAM),
+                            target(address, isFar, lane),
                             target -> new NodeLink(loop, dialer, budget, target, () -> links.remove(target)))
                     .call(request, timeout, answer);
         } catch (Unavailable refusal) {
             loop.execute(() -> answer.completeExceptionally(refusal));
         }
         return answer;
+    }
+
+    @Override
+    public boolean isCongested(String address, boolean isFar, Lane lane) {
+        NodeLink link = links.get(target(address, isFar, lane));
+        return link != null && link.isCongested();
+    }
+
+    private static Dialer.Target target(String address, boolean isFar, Lane lane) {
+        return new Dialer.Target(address, lane, isFar && lane == Lane.STREAM);
     }
 
     /** Fails the calls that are under way. Any thread may ask. */

@@ -45,6 +45,11 @@ public final class Peers {
         return charter.get().filter(it -> it.isFenced(other, site)).isPresent();
     }
 
+    /** See {@link Network#isCongested}. */
+    public boolean isCongested(Holder from, Call<?, ?> call) {
+        return network.isCongested(from.node().address(), !from.node().site().equals(site), call.lane());
+    }
+
     public <Q extends Record, A extends Record> CompletableFuture<Answer<A>> call(
             Holder to, Call<Q, A> call, Q request, Duration timeout) {
         return send(

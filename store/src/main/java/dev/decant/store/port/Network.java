@@ -43,4 +43,12 @@ public interface Network {
      * @param isFar whether the node is known to be in another site
      */
     CompletableFuture<byte[]> call(String address, boolean isFar, Lane lane, byte[] request, Duration timeout);
+
+    /**
+     * Whether that node's answers are arriving, but take up nearly all of their lane's time. One that is overdue is then likely to be
+     * on its way, and a repeat would wait behind it. No promise rests on this.
+     */
+    default boolean isCongested(String address, boolean isFar, Lane lane) {
+        return false;
+    }
 }

@@ -25,11 +25,13 @@ import java.util.function.Supplier;
  * <p>No timeout suits both. So a call to another site waits very long, and is given up sooner only once a probe that was sent
  * well after it has been answered. Every second probe waits twice as long as the first, every fourth four times, and so on.
  * Few are then outstanding, and a link that works again is found within a few of its round trips.
+ *
+ * <p>On a thin link every probe overtakes the pages. So nothing is given up while its node's answers fill their connection.
  */
 final class Links {
     private static final int MOST_DOUBLINGS = 11;
 
-    private record Waiter(long since, BooleanSupplier isWanted, Consumer<Holder> onOvertaken) {}
+    private record Waiter(Holder silent, long since, BooleanSupplier isWanted, Consumer<Holder> onOvertaken) {}
 
     private final Core core;
     private final Map<String, Prober> bySite = new TreeMap<>();
@@ -90,11 +92,15 @@ final class Links {
     void ifOvertaken(Holder silent, BooleanSupplier isWanted, Consumer<Holder> onOvertaken) {
         if (isWanted.getAsBoolean()) {
             Prober prober = prober(silent);
-            prober.waiters.add(new Waiter(core.nanos(), isWanted, onOvertaken));
+            prober.waiters.add(new Waiter(silent, core.nanos(), isWanted, onOvertaken));
             if (!prober.isProbing) {
                 prober.probe();
             }
         }
+    }
+
+    boolean isCongested(Holder from) {
+        return core.isFar(from.site()) && core.peers().isCongested(from, PeerCalls.PULL);
     }
 
     private Prober prober(Holder to) {
@@ -110,7 +116,7 @@ final class Links {
         final List<Waiter> waiters = new ArrayList<>();
         boolean isProbing;
         long probes;
-        /** A thin link takes longer for a page than for a probe. Without more slack each page would be given up in turn. */
+        /** A busy sender takes longer for a page than for a probe. Without more slack each page would be given up in turn. */
         int doublings;
 
         boolean hasGivenUp;
@@ -157,14 +163,16 @@ final class Links {
             List<Waiter> overtaken =
                     waiters.stream().filter(it -> it.since - sentAt <= 0).toList();
             if (waiters.removeIf(it -> it.since - sentAt <= 0)) {
-                core.after(
-                        slack(),
-                        () -> overtaken.stream()
-                                .filter(it -> it.isWanted.getAsBoolean())
-                                .forEach(it -> {
-                                    hasGivenUp = true;
-                                    it.onOvertaken.accept(holder);
-                                }));
+                core.after(slack(), () -> overtaken.forEach(it -> giveUp(it, holder)));
+            }
+        }
+
+        void giveUp(Waiter waiter, Holder overtaker) {
+            if (isCongested(waiter.silent)) {
+                ifOvertaken(waiter.silent, waiter.isWanted, waiter.onOvertaken);
+            } else if (waiter.isWanted.getAsBoolean()) {
+                hasGivenUp = true;
+                waiter.onOvertaken.accept(overtaker);
             }
         }
     }

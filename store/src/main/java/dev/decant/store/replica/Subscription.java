@@ -39,6 +39,8 @@ final class Subscription {
     /** Batches that may wait, without their rows, for a comparison to end. */
     private static final int MOST_UNADOPTED = 1 << 14;
 
+    private static final Duration BETWEEN_SPELLS = Duration.ofMinutes(10);
+
     private final Core core;
     private final Links links;
     private final Follower follower;
@@ -60,6 +62,9 @@ final class Subscription {
 
     private long overtakenAt;
 
+    /** Congestion before then belongs to the same spell as the last. */
+    private long spellEndsAt;
+
     Subscription(Core core, Links links, Follower follower, Owner owner, String site, Supplier<List<Holder>> sources) {
         this.core = core;
         this.links = links;
@@ -69,6 +74,7 @@ final class Subscription {
         this.sources = sources;
         this.prompt = new BatchAllowance(core.limits().farBatchEvery(), core.nanos());
         this.turn = core.self().seat();
+        this.spellEndsAt = core.nanos();
         this.pace = core.queue().paceOf(site);
     }
 
@@ -220,7 +226,8 @@ final class Subscription {
             pace.arrived(isBacklog && core.isFar(site));
             long tripBefore = roundTripNanos;
 
-            roundTripNanos = isBacklog && doubted != expected ? Math.min(roundTripNanos, trip) : trip;
+            boolean hasQueued = (isBacklog && doubted != expected) || links.isCongested(source);
+            roundTripNanos = hasQueued ? Math.min(roundTripNanos, trip) : trip;
             if (answer.body().number() < expected || early.put(answer.body().number(), answer) != null) {
                 throw new Unavailable(source + " has forgotten the stream");
             }
@@ -314,10 +321,13 @@ final class Subscription {
             long slack = core.limits().probeEvery().toNanos();
             long usual = core.limits().streamSilence().toNanos() + slack;
             long left = silence.toNanos() + slack - (core.nanos() - heardAt);
-            if (left <= 0 && unanswered > 0 && doubted != expected) {
+            boolean isOverdue = left <= 0 && unanswered > 0;
+            boolean isStuck = applying > 0 && core.nanos() - appliedAt > usual + 2 * roundTripNanos;
+            if ((isOverdue || isStuck) && links.isCongested(source)) {
+                bearCongestion();
+            } else if (isOverdue && doubted != expected) {
                 doubt();
-            }
-            if (applying > 0 && core.nanos() - appliedAt > usual + 2 * roundTripNanos) {
+            } else if (isStuck) {
                 // This replica's disk may have stalled, which must not keep other sites' writes from its neighbours.
                 setFlows(false);
             }
@@ -326,6 +336,22 @@ final class Subscription {
                 Async.detach(probe());
             }
             core.within(Duration.ofNanos(left <= 0 ? usual : Math.min(left, usual)), this::watch);
+        }
+
+        /**
+         * Each sender has its own log, so another, or a neighbour that stepped in, would have the same rows cross again. But only this
+         * one's own link may be thin. So once in a spell the next is asked for a page, and takes over if that comes at once.
+         */
+        void bearCongestion() {
+            List<Holder> all = sources.get();
+            if (core.nanos() - spellEndsAt >= 0 && all.size() > 1) {
+                Holder next = all.get((all.indexOf(source) + 1) % all.size());
+                PeerCalls.Position has = new PeerCalls.Position(core.state().vector());
+                Async.detach(core.peers()
+                        .call(next, PeerCalls.CATCH_UP, has, core.limits().probeEvery())
+                        .thenRun(() -> beginAnew(next)));
+            }
+            spellEndsAt = core.nanos() + BETWEEN_SPELLS.toNanos();
         }
 
         /**

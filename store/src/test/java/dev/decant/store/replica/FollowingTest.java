@@ -7,7 +7,6 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.row.Key;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -268,10 +268,11 @@ class FollowingTest {
         assertThat(group.events).filteredOn(Event.STREAM_BEGUN_ANEW::equals).hasSizeLessThan(8);
     }
 
-    /** Expected to fail: probes overtake the pages, which are then sent again. One takes 8 s, as a whole one does at 1 Mbit/s. */
+    private record SmallPages(int pageBytes) implements StoreLimits {}
+
+    /** Probes overtake the pages. One takes 8 s, as a whole one does at 1 Mbit/s. */
     @Test
     void aBacklogCrossesAThinLink() {
-        record SmallPages(int pageBytes) implements StoreLimits {}
         group = new TestGroup(1, 2, 3, new SmallPages(20_000));
         group.loop.pass(ofSeconds(5));
         group.byteTime = ofSeconds(8).dividedBy(20_000);
@@ -280,9 +281,53 @@ class FollowingTest {
 
         group.loop.pass(group.byteTime.multipliedBy(5L * 60 * 10_000));
 
-        assumeTrue(
-                rows.stream().allMatch(it -> group.node(3).has(SHARD, it)),
-                "expected to fail: five times the time that its bytes need is not enough");
+        assertThat(rows).allMatch(it -> group.node(3).has(SHARD, it));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8, 32, 128})
+    void andItCrossesLittleMoreThanOnce(int secondsAPage) {
+        List<Row> rows = backlogBehind(any -> true, ofSeconds(secondsAPage));
+
+        group.loop.pass(ofSeconds(secondsAPage).multipliedBy(130));
+
+        assertThat(group.nodes).allMatch(node -> rows.stream().allMatch(it -> node.has(SHARD, it)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aSenderWhoseOwnLinkIsThinIsLeft(int seat) {
+        List<Row> rows = backlogBehind(it -> it.equals(group.node(seat)), ofSeconds(8));
+
+        group.loop.pass(ofSeconds(20));
+
+        assertThat(group.nodes).allMatch(node -> rows.stream().allMatch(it -> node.has(SHARD, it)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void soIsOneThatFallsSilentOnAThinLink(int seat) {
+        List<Row> rows = backlogBehind(any -> true, ofSeconds(8));
+        group.loop.pass(ofSeconds(60));
+        group.node(seat).isSilent = true;
+
+        group.loop.pass(ofSeconds(8).multipliedBy(150));
+
+        assertThat(rows).allMatch(it -> group.node(3).has(SHARD, it));
+    }
+
+    /** Of a hundred pages. */
+    private List<Row> backlogBehind(Predicate<Node> thinLink, Duration eachPage) {
+        group = new TestGroup(1, 2, 3, new SmallPages(20_000));
+        group.loop.pass(ofSeconds(5));
+        group.isBehindThinLink = thinLink;
+        group.byteTime = eachPage.dividedBy(20_000);
+        group.isCut = true;
+        List<Row> rows = group.rows("k", 200, 10_000);
+        rows.forEach(row -> group.loop.await(group.write("site0", List.of(row))));
+        group.loop.pass(ofSeconds(30));
+        group.isCut = false;
+        return rows;
     }
 
     @Test

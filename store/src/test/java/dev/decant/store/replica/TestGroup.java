@@ -37,11 +37,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -65,6 +68,7 @@ final class TestGroup implements GroupViews {
     /** Such messages also cross one after the other, and take this for each byte, as on a thin link. */
     Duration byteTime = Duration.ZERO;
 
+    Predicate<Node> isBehindThinLink = any -> true;
     boolean isCut;
     long farBytes;
     int calls;
@@ -147,14 +151,43 @@ final class TestGroup implements GroupViews {
     public void doubt(long id) {}
 
     private Network network(ProtocolLoop caller, BooleanSupplier isSilent) {
-        return (address, isFar, lane, request, timeout) -> {
-            Node to = node(Integer.parseInt(address.substring(1)));
+        return new Connections(caller, isSilent);
+    }
+
+    private Node nodeAt(String address) {
+        return node(Integer.parseInt(address.substring(1)));
+    }
+
+    private final class Connections implements Network {
+        final ProtocolLoop caller;
+        final BooleanSupplier isSilent;
+        final Map<String, Duration> congestedUntil = new HashMap<>();
+
+        Connections(ProtocolLoop caller, BooleanSupplier isSilent) {
+            this.caller = caller;
+            this.isSilent = isSilent;
+        }
+
+        boolean reaches(Node to, boolean isFar) {
+            return !(isFar && isCut) && !to.isSilent && !isSilent.getAsBoolean();
+        }
+
+        @Override
+        public boolean isCongested(String address, boolean isFar, Lane lane) {
+            return reaches(nodeAt(address), isFar)
+                    && congestedUntil.getOrDefault(address, Duration.ZERO).compareTo(loop.now()) > 0;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(
+                String address, boolean isFar, Lane lane, byte[] request, Duration timeout) {
+            Node to = nodeAt(address);
             CompletableFuture<byte[]> answer = new CompletableFuture<>();
             BiConsumer<byte[], Runnable> carry = (bytes, arrive) -> {
-                if (!(isFar && isCut) && !to.isSilent && !isSilent.getAsBoolean()) {
+                if (reaches(to, isFar)) {
                     farBytes += isFar ? bytes.length : 0;
                     Duration way =
-                            isFar && bytes.length > 2_000 ? lag.plus(pageLag).plus(queue(bytes.length)) : lag;
+                            isFar && bytes.length > 2_000 ? lag.plus(pageLag).plus(queue(to, bytes.length)) : lag;
                     loop.after(loop.moment().plus(isFar ? way : Duration.ZERO), arrive);
                 }
             };
@@ -166,14 +199,18 @@ final class TestGroup implements GroupViews {
                                     bytes -> carry.accept(bytes, () -> caller.execute(() -> answer.complete(bytes)))));
             caller.after(timeout, () -> answer.completeExceptionally(new Unavailable("timed out")));
             return answer;
-        };
-    }
+        }
 
-    private Duration queue(int bytes) {
-        Duration wait = byteTime.multipliedBy(bytes)
-                .plusNanos(Math.max(0, linkIsFreeAt - loop.now().toNanos()));
-        linkIsFreeAt = loop.now().toNanos() + wait.toNanos();
-        return wait;
+        Duration queue(Node to, int bytes) {
+            if (!isBehindThinLink.test(to)) {
+                return Duration.ZERO;
+            }
+            Duration wait = byteTime.multipliedBy(bytes)
+                    .plusNanos(Math.max(0, linkIsFreeAt - loop.now().toNanos()));
+            linkIsFreeAt = loop.now().toNanos() + wait.toNanos();
+            congestedUntil.put(to.self.node().address(), loop.now().plus(wait));
+            return wait;
+        }
     }
 
     private void record(Event event, String subject, String detail) {

@@ -1,0 +1,13 @@
+# A thin link carried pages many times
+
+**Found by** an outside test ([3373](3373-a-thin-link-carries-pages-many-times.md)).
+
+**Cause.** A page that took over three seconds looked like a silent sender. Its stream began anew at another, whose log has the same rows from the start, and neighbours stepped in and fetched them too.
+
+**Fix.** A connection knows whether it has lately spent most of its time within frames. While it has, a stream doubts nothing, earns no more credit, and no fetch or comparison is given up. Once in such a spell one page is asked of another sender, which takes over if that comes within a second.
+
+**An option that lost.** Changing the sender once in a spell, untried, throws three pages of each group away. At 1 Mbit/s, a table with a backlog of 16 MB was still at `copied` when its run was ended, after 32.7 MB.
+
+**Cost.** That one page. A sender that falls silent within a page is doubted up to 3 s later. If one replica's disk hangs while its node's others congest the same connection, the stream waits until that replica closes, after 30 s.
+
+**Tests.** `FollowingTest.aBacklogCrossesAThinLink` was expected to fail, and passes. Its network now says when it is congested. Three more tests there and `CongestionTest` are new, as is `by-hand/a-thin-link` on real processes.
