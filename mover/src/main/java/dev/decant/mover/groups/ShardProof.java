@@ -3,6 +3,7 @@ package dev.decant.mover.groups;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.call.Answer;
 import dev.decant.store.format.LogVector;
@@ -88,17 +89,26 @@ record ShardProof(String key, long stamp, TakenBaseline had, boolean isOpen) {
 
     /**
      * The same for a read, in which a replica that lacks the fill may second one that has it. The filled one must then show alone that
-     * it has all.
+     * it has all, which it cannot while the proof is open.
      */
     CompletableFuture<Boolean> allowsReads(Replicas replicas) {
-        return isOpen
-                ? isMet(replicas)
-                : replicas.marks()
-                        .ofUnsealed(replicas.site(), shard())
-                        .thenCompose(quorum ->
-                                quorum.stream().anyMatch(it -> it.body().isFilled() && hasAll(it))
-                                        ? CompletableFuture.completedFuture(true)
-                                        : isMet(replicas));
+        return replicas.marks().ofUnsealed(replicas.site(), shard()).thenCompose(quorum -> {
+            if (isOpen) {
+                return isSoonMet(replicas);
+            }
+            return quorum.stream().anyMatch(it -> it.body().isFilled() && hasAll(it))
+                    ? CompletableFuture.completedFuture(true)
+                    : isMet(replicas);
+        });
+    }
+
+    /** It may take a third replica that is dead or paused. The read can then ask the old copy instead. */
+    private CompletableFuture<Boolean> isSoonMet(Replicas replicas) {
+        CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+        Async.detach(
+                Async.bestEffort(isMet(replicas).thenAccept(verdict::complete)).thenRun(() -> verdict.complete(false)));
+        replicas.store().loop().after(replicas.store().limits().probeEvery(), () -> verdict.complete(false));
+        return verdict;
     }
 
     boolean isMetBy(List<Answer<Mark>> quorum) {

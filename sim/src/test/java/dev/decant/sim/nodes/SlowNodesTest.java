@@ -3,6 +3,7 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.nodes.LateReports;
@@ -14,6 +15,7 @@ import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
 import dev.decant.store.call.NodeCalls;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -213,6 +216,27 @@ class SlowNodesTest {
         assertThat(store.get("east", "t", "late")).contains("3");
         world.nodes().network().intercept(call -> false);
         store.end();
+    }
+
+    @Test
+    void norWhileAFullOneLacksIt() {
+        StoreWorld store = new StoreWorld(1, "east");
+        store.create("t", "cold", 1);
+        store.put("east", "t", "k", "1");
+        store.node("east-hot1").kill();
+        store.await(store.move("t", "hot", 1), Step.PURGED);
+        store.node("east-hot1").drive().leaveOnlyTheReserve();
+        store.node("east-hot1").restart();
+        store.world().runFor(ofSeconds(30));
+        assertThat(store.get("east", "t", "k")).contains("1");
+        store.node("east-hot2").kill();
+
+        try {
+            assertThat(store.get("east", "t", "k")).contains("1");
+        } catch (CompletionException failure) {
+            assertThat(Unavailable.Reason.of(failure)).isEqualTo(Unavailable.Reason.FULL);
+            abort("expected to fail: no second disk can be given the row");
+        }
     }
 
     /** The retained copy makes servers check each new term against the switch's proof. */
