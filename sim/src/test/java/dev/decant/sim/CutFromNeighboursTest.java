@@ -1,5 +1,6 @@
 package dev.decant.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,15 +12,20 @@ import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.row.Storage;
+import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.SimulatedNetwork.Exchange;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.StoreWorld;
 import dev.decant.store.transfer.TransferCalls;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No step waits for a node that answers its mover, but reaches no other node of tables. */
 class CutFromNeighboursTest {
@@ -87,6 +93,79 @@ class CutFromNeighboursTest {
         assertThat(store.ask(role -> role.tables().describe("t")).storages()).contains(old);
 
         requirePurgeAfterHealing();
+    }
+
+    @Test
+    void aCollectionEndsThoughOnlyThatNodeHasKeptItsTerm() {
+        world.nodes().network().intercept(call -> call.call().kind().equals(TransferCalls.SEND));
+        MoveRequest collecting = new MoveRequest(
+                Optional.of("cold"),
+                Optional.of(4),
+                new Order.Terms(Duration.ZERO, false, 0, "", Optional.of(ofSeconds(5))),
+                Optional.empty());
+        MoveStatus move = store.ask(role -> role.moves().start(TableRef.named("t"), collecting, "test"));
+        world.runFor(ofMinutes(2));
+        Stream.of("east-hot2", "east-hot3").map(store::node).forEach(it -> {
+            it.cutPower();
+            it.restart();
+            store.awaitNodes();
+        });
+        world.nodes().network().intercept(this::crossesTheCut);
+
+        store.await(move, Step.PROMOTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLostShardIsCopiedWhicheverSiteThatNodeIsIn(int site) {
+        store.await(store.move("t", "hot", 1), Step.PURGED);
+        stopMovers();
+        putBack(world.nodes().nodesOf("hot", site), any -> Drive.Copy.EMPTY);
+        cutOffTheFirstToAnswer();
+
+        assertThat(store.get(world.sites().get(site), "t", "k1")).contains("document 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void soAreTheRowsOfDisksThatAreFoundAfterAReopening(int site) {
+        store.await(store.move("t", "hot", 1), Step.PURGED);
+        world.runFor(ofSeconds(20));
+        List<SimulatedNode> found = world.nodes().nodesOf("hot", site);
+        List<Drive.Copy> disks = found.stream().map(it -> it.drive().copy()).toList();
+        putBack(
+                Stream.of(0, 1)
+                        .flatMap(it -> world.nodes().nodesOf("hot", it).stream())
+                        .toList(),
+                any -> Drive.Copy.EMPTY);
+        store.ask(role -> role.reopen("t"));
+        world.runFor(ofMinutes(2));
+        stopMovers();
+        putBack(found, it -> disks.get(found.indexOf(it)));
+        cutOffTheFirstToAnswer();
+
+        assertThat(store.get(world.sites().get(1 - site), "t", "k1")).contains("document 1");
+    }
+
+    private void stopMovers() {
+        store.deployment().movers().forEach(it -> it.machine().crash());
+    }
+
+    private void putBack(List<SimulatedNode> nodes, Function<SimulatedNode, Drive.Copy> disk) {
+        nodes.forEach(it -> it.putBack(disk.apply(it)));
+        nodes.forEach(SimulatedNode::restart);
+        store.awaitNodes();
+    }
+
+    private void cutOffTheFirstToAnswer() {
+        world.nodes().network().intercept(call -> {
+            if (!call.address().equals(node.self().address())) {
+                call.holdAnswer(send -> world.timeline().after(ofMillis(50).toNanos(), send));
+            }
+            return crossesTheCut(call);
+        });
+        store.restartMovers();
+        world.runFor(ofMinutes(3));
     }
 
     private void requirePurgeAfterHealing() {

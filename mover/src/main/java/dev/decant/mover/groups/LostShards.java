@@ -18,10 +18,10 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.Answer;
 import dev.decant.store.format.Group;
-import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
-import dev.decant.store.transfer.TransferCalls;
+import dev.decant.store.transfer.MarkReader.Mark;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -200,7 +200,7 @@ public final class LostShards {
                         return copies.open(new Owner(table, incarnation.number()), storage);
                     }
                     return farHolder(shard)
-                            .thenCompose(far -> far.map(it -> copyFrom(it, shard, pace, wanted))
+                            .thenCompose(far -> far.map(it -> copyFrom(it, pace, wanted))
                                     .orElseGet(() -> fillAgain(table, incarnation, storage, shard, wanted)))
                             .thenRun(
                                     () -> ports.events().record(Event.SHARD_RESTORED, table, describe(storage, shard)));
@@ -208,11 +208,11 @@ public final class LostShards {
     }
 
     /** Of the first site that says it has the shard. Empty only if all say that they lack it. */
-    private CompletableFuture<Optional<Holder>> farHolder(Shard shard) {
+    private CompletableFuture<Optional<Answer<Mark>>> farHolder(Shard shard) {
         if (!Safeguard.FAR_FILL.holds()) {
             throw new Unavailable("a replica that has storage " + shard.storage());
         }
-        CompletableFuture<Optional<Holder>> found = new CompletableFuture<>();
+        CompletableFuture<Optional<Answer<Mark>>> found = new CompletableFuture<>();
         Async.whenEnded(
                 Async.map(
                         settings.sites().stream()
@@ -230,20 +230,10 @@ public final class LostShards {
         return found;
     }
 
-    /** To one replica, so that the rows cross between the sites once. */
-    CompletableFuture<Void> copyFrom(Holder far, Shard shard, Optional<WorkPriority> pace, BooleanSupplier wanted) {
-        return replicas.marks().ofUnsealed(settings.site(), shard).thenCompose(quorum -> {
-            Holder first = quorum.get(0).from();
-            return Async.forEach(
-                    quorum,
-                    1,
-                    it -> replicas.errands()
-                            .run(
-                                    it.from(),
-                                    TransferCalls.RESTORE,
-                                    new TransferCalls.Restore(shard, it.from().equals(first) ? far : first, pace),
-                                    wanted));
-        });
+    CompletableFuture<Void> copyFrom(Answer<Mark> far, Optional<WorkPriority> pace, BooleanSupplier wanted) {
+        return replicas.marks()
+                .ofUnsealed(settings.site(), far.body().shard().shard())
+                .thenCompose(new ShardSpread(replicas, far, pace, wanted)::to);
     }
 
     /** By the facts of every site, as another may have switched, and so have acknowledged writes that only the lost storage had. */
@@ -311,7 +301,7 @@ public final class LostShards {
                         Copies.shardsWithin(copy, range),
                         Copies.SHARDS_AT_ONCE,
                         shard -> farHolder(shard)
-                                .thenCompose(far -> far.map(it -> copyFrom(it, shard, Optional.empty(), wanted))
+                                .thenCompose(far -> far.map(it -> copyFrom(it, Optional.empty(), wanted))
                                         .orElseGet(Async::done))))
                 .thenCompose(fetched -> isWhole(copy, range));
     }

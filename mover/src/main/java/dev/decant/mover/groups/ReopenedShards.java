@@ -4,10 +4,8 @@ import dev.decant.mover.config.Settings;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
-import dev.decant.store.format.Lineage;
 import dev.decant.store.format.Shard;
 import dev.decant.store.transfer.MarkReader.Mark;
-import dev.decant.store.transfer.TransferCalls;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +18,7 @@ public record ReopenedShards(Replicas replicas, Settings settings) {
                 .givenUpIn(storage)
                 .thenCombine(replicas.isGone(storage), (shards, isGone) -> isGone ? List.<Shard>of() : shards)
                 .thenCompose(shards -> Async.forEach(
-                        shards, Copies.SHARDS_AT_ONCE, shard -> marksOf(shard).thenCompose(all -> level(shard, all))));
+                        shards, Copies.SHARDS_AT_ONCE, shard -> marksOf(shard).thenCompose(this::levelQuorums)));
     }
 
     /**
@@ -35,6 +33,7 @@ public record ReopenedShards(Replicas replicas, Settings settings) {
                                 storage,
                                 shard -> marksOf(shard)
                                         .thenCompose(all -> all.stream()
+                                                                .flatMap(List::stream)
                                                                 .map(it -> it.body()
                                                                         .shard()
                                                                         .lineage()
@@ -42,24 +41,20 @@ public record ReopenedShards(Replicas replicas, Settings settings) {
                                                                 .distinct()
                                                                 .count()
                                                         > 1
-                                                ? level(shard, all)
+                                                ? levelQuorums(all)
                                                 : Async.done())));
     }
 
-    private CompletableFuture<List<Answer<Mark>>> marksOf(Shard shard) {
-        return Async.map(settings.sites(), site -> replicas.marks().ofFilled(site, shard))
-                .thenApply(quorums -> quorums.stream().flatMap(List::stream).toList());
+    private CompletableFuture<List<List<Answer<Mark>>>> marksOf(Shard shard) {
+        return Async.map(settings.sites(), site -> replicas.marks().ofFilled(site, shard));
     }
 
-    private CompletableFuture<Void> level(Shard shard, List<Answer<Mark>> all) {
-        return Async.forEach(all, 1, to -> Async.forEach(all, 1, from -> copyIfLacking(shard, from, to)));
-    }
-
-    private CompletableFuture<?> copyIfLacking(Shard shard, Answer<Mark> from, Answer<Mark> to) {
-        Lineage has = to.body().shard().lineage();
-        TransferCalls.Restore restore = new TransferCalls.Restore(shard, from.from(), Optional.empty());
-        return has.covers(from.body().shard().lineage())
-                ? Async.done()
-                : replicas.errands().run(to.from(), TransferCalls.RESTORE, restore, () -> true);
+    private CompletableFuture<Void> levelQuorums(List<List<Answer<Mark>>> quorums) {
+        List<Answer<Mark>> all = quorums.stream().flatMap(List::stream).toList();
+        return Async.forEach(
+                quorums,
+                1,
+                quorum -> Async.forEach(
+                        all, 1, from -> new ShardSpread(replicas, from, Optional.empty(), () -> true).to(quorum)));
     }
 }

@@ -41,6 +41,9 @@ public final class Replicas {
 
     private final Map<ReplicaId, Long> failedAt = new HashMap<>();
 
+    /** Since when each of those replicas has failed every errand, while no other was seen to fail in its place. */
+    private final Map<ReplicaId, Long> failingSince = new HashMap<>();
+
     private final Set<String> probed = new HashSet<>();
 
     public Replicas(StoreClient store) {
@@ -99,7 +102,7 @@ public final class Replicas {
      * Has one of the replicas that serve the shard to this site do the errand.
      *
      * @param turn different turns prefer different replicas
-     * @param terms the replicas that have one of these go before all others
+     * @param terms the replicas that have one of these go before all others, unless they keep failing
      */
     <Q extends Record> CompletableFuture<Outcome> atReader(
             Shard shard, int turn, List<Long> terms, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
@@ -134,7 +137,7 @@ public final class Replicas {
                     long now = store.loop().nanos();
                     forgetOld(now);
                     holders.sort(Comparator.comparing(this::isSilent)
-                            .thenComparing(it -> !preferred.contains(it.id()))
+                            .thenComparing(it -> !preferred.contains(it.id()) || keepsFailing(it))
                             .thenComparingLong(it ->
                                     failedAt.containsKey(it.id()) ? failedAt.get(it.id()) - now : Long.MIN_VALUE));
                     return atFirstWithRoom(
@@ -143,7 +146,9 @@ public final class Replicas {
                             shard,
                             reader -> errands.run(reader, call, request, wanted).whenComplete((outcome, failure) -> {
                                 if (failure != null && wanted.getAsBoolean()) {
-                                    failedAt.put(reader.id(), store.loop().nanos());
+                                    noteFailure(reader.id(), preferred);
+                                } else if (failure == null) {
+                                    failingSince.remove(reader.id());
                                 }
                             }));
                 });
@@ -167,6 +172,23 @@ public final class Replicas {
                             ? atFirstWithRoom(rest, preferred, shard, errand)
                             : CompletableFuture.failedFuture(failure);
                 }));
+    }
+
+    private void noteFailure(ReplicaId reader, List<ReplicaId> preferred) {
+        failedAt.put(reader, store.loop().nanos());
+        if (preferred.contains(reader)) {
+            failingSince.putIfAbsent(reader, store.loop().nanos());
+        } else {
+            preferred.forEach(failingSince::remove);
+        }
+    }
+
+    /** No passing failure costs a reader its preference, as another would keep markers that a collection could drop. */
+    private boolean keepsFailing(Holder reader) {
+        Long since = failingSince.get(reader.id());
+        return since != null
+                && failedAt.getOrDefault(reader.id(), since) - since
+                        > store.limits().callTimeout().multipliedBy(6).toNanos();
     }
 
     private CompletableFuture<Holder> firstThatServes(List<Holder> holders, Shard shard) {
@@ -280,10 +302,11 @@ public final class Replicas {
         long remembered = store.limits().callTimeout().multipliedBy(12).toNanos();
         silentAt.values().removeIf(then -> now - then > remembered);
         failedAt.values().removeIf(then -> now - then > remembered);
+        failingSince.keySet().retainAll(failedAt.keySet());
     }
 
     /** Empty only if a quorum there says that it never had the shard. */
-    CompletableFuture<Optional<Holder>> holderIn(String site, Shard shard) {
+    CompletableFuture<Optional<Answer<Mark>>> holderIn(String site, Shard shard) {
         return marks.ofUnsealed(site, shard)
                 .thenCompose(quorum -> filledAmong(quorum).isPresent()
                         ? CompletableFuture.completedFuture(quorum)
@@ -291,10 +314,7 @@ public final class Replicas {
                 .thenApply(Replicas::filledAmong);
     }
 
-    private static Optional<Holder> filledAmong(List<Answer<Mark>> answers) {
-        return answers.stream()
-                .filter(it -> it.body().isFilled())
-                .map(Answer::from)
-                .findFirst();
+    private static Optional<Answer<Mark>> filledAmong(List<Answer<Mark>> answers) {
+        return answers.stream().filter(it -> it.body().isFilled()).findFirst();
     }
 }

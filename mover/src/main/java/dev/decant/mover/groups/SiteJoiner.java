@@ -265,10 +265,7 @@ public final class SiteJoiner {
                                 model -> replicas.marks()
                                         .ofFilled(model, shard)
                                         .thenCompose(quorum -> Async.forEach(
-                                                quorum,
-                                                1,
-                                                it -> lost.copyFrom(
-                                                        it.from(), shard, Optional.empty(), this::isWanted))))
+                                                quorum, 1, it -> lost.copyFrom(it, Optional.empty(), this::isWanted))))
                         .thenCompose(filled -> Async.map(
                                 settings.sites(), other -> barriers.pass(shard.group(), other, settings.site())))
                         .thenCompose(passed -> replicas.marks().ofFilled(settings.site(), shard)));
