@@ -213,10 +213,11 @@ final class ReplicaPlanner {
                 && !survey.othersVote(seat.group.group, seat.number);
     }
 
-    /** Also for a successor that has died on its way. One that is alive is left to arrive first. */
+    /** Also for a successor that has died on its way. One that is alive is left to arrive first, unless it has no room to. */
     private void rebuild(Seat seat) {
         PlannedNode node = seat.node();
-        if (seat.group.canMove() && (node.stage.isRemoved() || survey.isDown(node.ref))) {
+        if (seat.group.canMove()
+                && (node.stage.isRemoved() || survey.isDown(node.ref) || survey.isFull(seat.holder()))) {
             placeFor(seat, true).ifPresentOrElse(to -> proposeUnlessBusy(seat, to), () -> freeANodeFor(seat, false));
         }
     }

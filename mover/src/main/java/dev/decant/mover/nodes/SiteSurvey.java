@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,6 +38,13 @@ public record SiteSurvey(
     /** Silent, or with a disk that has failed. */
     public boolean isDown(NodeRef node) {
         return reportOf(node).map(NodeCalls.Report::hasFailedDisk).orElse(true);
+    }
+
+    boolean isFull(Holder holder) {
+        return reportOf(holder.node())
+                .flatMap(it -> it.of(holder.id()))
+                .filter(NodeCalls.ReplicaReport::isFull)
+                .isPresent();
     }
 
     /** It answers, and is still listed as not heard from. */
@@ -117,6 +125,12 @@ public record SiteSurvey(
                 new NodeRegister.Standings(changed),
                 reports,
                 groups);
+    }
+
+    /** Those nodes are given nothing, and keep what they hold. */
+    SiteSurvey without(Set<String> names) {
+        return new SiteSurvey(
+                site, nodes.stream().filter(it -> !names.contains(it.name())).toList(), standings, reports, groups);
     }
 
     SiteSurvey withHolders(List<Holder> more) {

@@ -31,6 +31,7 @@ final class PaperSite {
     private final Map<String, Standing> standings = new HashMap<>();
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Map<Long, Long> bytes = new HashMap<>();
+    private final Set<NodeRef> full = new HashSet<>();
     private final Set<NodeRef> silent = new HashSet<>();
     private final Map<NodeRef, List<Integer>> unmet = new HashMap<>();
 
@@ -72,6 +73,10 @@ final class PaperSite {
                 List.of(group.latestIn(SITE).get(seat).successorOn(to, 0).admit())));
     }
 
+    void fill(NodeRef node) {
+        full.add(node);
+    }
+
     void silence(NodeRef node) {
         silent.add(node);
     }
@@ -95,7 +100,7 @@ final class PaperSite {
                                         bytes.get(it.id().group()),
                                         unmet.getOrDefault(it.node(), List.of()),
                                         false,
-                                        false,
+                                        full.contains(it.node()),
                                         false),
                                 Collectors.toList())));
         Map<String, NodeCalls.Report> reports = new HashMap<>();

@@ -86,6 +86,20 @@ class ReplicaPlannerTest {
     }
 
     @Test
+    void aDrainWaitsForItsNodesJoinUnlessThatHasNoRoom() {
+        PaperSite site = ring(4, 1, 8);
+        NodeRef node = site.nodes().get(0);
+        site.joinWithout(node);
+        site.set(node, DRAINING);
+        assertThat(site.settle()).isEmpty();
+
+        site.fill(node);
+        site.settle();
+
+        assertThat(site.survey().groupsOn(node)).isEmpty();
+    }
+
+    @Test
     void aNodeWithTwoSeatsOfAGroupGivesOneUp() {
         PaperSite site = ring(3, 1, 1);
         site.move(2, site.nodes().get(0));
