@@ -75,8 +75,15 @@ public final class DeadMachines {
         return new Finding(survey, List.copyOf(awaited.values()), groups, isOfCatalog);
     }
 
-    /** For a finding about the catalog. Its replicas go to seeds that answer, which are the result. */
+    /** For a finding about the catalog. Its replicas go to seeds that answer, which are the result. One that was off may not know of its own removal. */
     public CompletableFuture<List<NodeRef>> replaceInCatalog(Finding found) {
+        return store.nodes()
+                .knownToBeRemoved()
+                .thenCompose(removed -> replaceIfUnchanged(
+                        new Finding(found.survey.without(removed), found.nodes, found.groups, found.isOfCatalog)));
+    }
+
+    private CompletableFuture<List<NodeRef>> replaceIfUnchanged(Finding found) {
         return Async.map(
                         found.survey.nodes().stream()
                                 .filter(it -> !found.survey.isDown(it))

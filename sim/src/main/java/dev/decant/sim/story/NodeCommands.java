@@ -102,6 +102,7 @@ final class NodeCommands {
                 case "slow" ->
                     node.drive().setSlow(StoryCommand.duration(words.word(3)).toNanos());
                 case "replace" -> replace(node);
+                case "spare" -> store.addNode(node.self().site(), node.self().ring());
                 case "grow" -> {
                     SimulatedNode added =
                             store.addNode(node.self().site(), node.self().ring());

@@ -118,6 +118,21 @@ final class CatalogStore implements MetadataStore {
         });
     }
 
+    /** What one replica has, which may be old. */
+    CompletableFuture<List<MetadataRow>> readAt(Holder replica, MetadataPartition partition, String from, int limit) {
+        return read(
+                partition,
+                from,
+                limit,
+                (charter, read) -> List.of(new Side(
+                        site,
+                        quorums.peers()
+                                .call(replica, Lines.READ, new Lines.Reads(List.of(read)), limits.callTimeout())
+                                .thenApply(it -> List.of(new Answer<>(
+                                        replica, it.voice(), it.body().pages().get(0)))),
+                        lacking -> Async.done())));
+    }
+
     @Override
     public CompletableFuture<List<MetadataRow>> poll(MetadataPartition partition, String from, int limit) {
         return charters.get().thenCompose(charter -> {

@@ -6,12 +6,14 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.NodeCalls;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
 import dev.decant.store.format.Tagged;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +46,29 @@ public record NodeRegister(StoreClient store) {
         return MetadataReads.all(source, STANDINGS, PAGE_LINES)
                 .thenApply(lines -> new Standings(
                         lines.stream().collect(Collectors.toMap(MetadataRow::key, NodeRegister::standingIn))));
+    }
+
+    /** The names of the removed nodes, as far as any replica that answers knows. It needs no quorum, as a removal is for good. */
+    public CompletableFuture<Set<String>> knownToBeRemoved() {
+        Set<String> removed = new HashSet<>();
+        return store.charters()
+                .get()
+                .thenApply(charter -> charter.catalog(Group.CATALOG))
+                .thenApply(catalog -> catalog.sites().stream()
+                        .filter(it -> !store.quorums().peers().isRetired(it))
+                        .flatMap(it -> catalog.candidatesIn(it).stream())
+                        .toList())
+                .thenCompose(all ->
+                        Async.map(all, it -> Async.bestEffort(removedAt(it).thenAccept(removed::addAll))))
+                .thenApply(asked -> removed);
+    }
+
+    private CompletableFuture<List<String>> removedAt(Holder replica) {
+        return standings((partition, from, limit) -> store.catalog().readAt(replica, partition, from, limit))
+                .thenApply(all -> all.byNode.entrySet().stream()
+                        .filter(it -> it.getValue().stage().isRemoved())
+                        .map(Map.Entry::getKey)
+                        .toList());
     }
 
     public CompletableFuture<Standing> standingOf(NodeRef node) {
