@@ -6,7 +6,9 @@
 
 **Fix.** A connection knows whether it has lately spent most of its time within frames. While it has, a stream doubts nothing, earns no more credit, and no fetch or comparison is given up. Once in such a spell one page is asked of another sender, which takes over if that comes within a second.
 
-**An option that lost.** Changing the sender once in a spell, untried, throws three pages of each group away. At 1 Mbit/s, a table with a backlog of 16 MB was still at `copied` when its run was ended, after 32.7 MB.
+On real processes at 1 Mbit/s, with 16 MB behind, another table's move was purged within 20 s, and a repair ended. A move of that table itself took 290 s and 35.3 MB, as both of its copies have the backlog.
+
+**An option that lost,** by reasoning: changing the sender once in a spell, untried. It throws three pages of each group away, and not one.
 
 **Cost.** That one page. A sender that falls silent within a page is doubted up to 3 s later. If one replica's disk hangs while its node's others congest the same connection, the stream waits until that replica closes, after 30 s.
 

@@ -3,7 +3,9 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.format.Holder;
+import dev.decant.store.quorum.PatientCalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +18,6 @@ import java.util.stream.IntStream;
  * other two.
  */
 final class Courier {
-    private static final int FAR_PARTS_AT_ONCE = 16;
     private static final int MOST_NEAR_PARTS_AT_ONCE = 4;
 
     /** A loop's timers are no finer. */
@@ -77,27 +78,45 @@ final class Courier {
     }
 
     private CompletableFuture<TransferCalls.Outcome> ship(Holder to, Turn turn) {
-        long id = load.ahead().map(TransferCalls.Manifest::shipment).orElse(0L);
-        Duration timeout = bench.limits().callTimeout().multipliedBy(3);
-        return Async.forEach(
-                        IntStream.range(0, parts.size()).boxed().toList(),
-                        to.site().equals(bench.site()) ? nearPartsAtOnce() : FAR_PARTS_AT_ONCE,
-                        index -> restBefore(parts.get(index), turn)
-                                .thenCompose(rested -> bench.quorums()
-                                        .patient()
-                                        .call(
-                                                to,
-                                                TransferCalls.PART,
-                                                new TransferCalls.Part(
-                                                        id,
-                                                        index,
-                                                        parts.get(index),
-                                                        bench.quorums()
-                                                                .patient()
-                                                                .slackFor(to)
-                                                                .toMillis()),
-                                                timeout)))
+        List<Integer> all = IntStream.range(0, parts.size()).boxed().toList();
+        return (to.site().equals(bench.site())
+                        ? Async.forEach(
+                                all,
+                                nearPartsAtOnce(),
+                                index -> restBefore(parts.get(index), turn).thenCompose(rested -> send(to, index)))
+                        : sendFar(to, all, turn))
                 .thenCompose(sent -> bench.errands().run(to, TransferCalls.LOAD, load, wanted));
+    }
+
+    private CompletableFuture<Void> sendFar(Holder to, List<Integer> all, Turn turn) {
+        FarWindow window = deliveries.windowTo(to);
+        ConcurrencyLimiter gate = new ConcurrencyLimiter(window::width);
+        boolean[] hasFailed = {false};
+        return Async.forEach(
+                all,
+                FarWindow.WIDEST,
+                index -> gate.pass(() -> hasFailed[0]
+                        ? Async.done()
+                        : restBefore(parts.get(index), turn)
+                                .thenCompose(rested -> sendWithin(window, to, index))
+                                .whenComplete((sent, failure) -> hasFailed[0] |= failure != null)));
+    }
+
+    private CompletableFuture<Void> sendWithin(FarWindow window, Holder to, int index) {
+        long due = loop.nanos() + bench.quorums().patient().slackFor(to).toNanos();
+        return send(to, index).thenRun(() -> window.answered(Duration.ofNanos(loop.nanos() - due), partTimeout()));
+    }
+
+    private CompletableFuture<?> send(Holder to, int index) {
+        PatientCalls calls = bench.quorums().patient();
+        long id = load.ahead().map(TransferCalls.Manifest::shipment).orElse(0L);
+        TransferCalls.Part part = new TransferCalls.Part(
+                id, index, parts.get(index), calls.slackFor(to).toMillis());
+        return calls.call(to, TransferCalls.PART, part, partTimeout());
+    }
+
+    private Duration partTimeout() {
+        return bench.limits().callTimeout().multipliedBy(3);
     }
 
     /** Clients' calls queue behind the parts that are on their way. A node with cores to spare has few clients, or a quick network. */

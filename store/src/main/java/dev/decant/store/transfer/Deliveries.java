@@ -45,6 +45,7 @@ final class Deliveries {
     /** The nodes that have taken no piece since one was overdue. They get no grace. */
     private final Set<String> silent = new HashSet<>();
 
+    private final Map<String, FarWindow> windows = new HashMap<>();
     private OptionalLong sentUntil = OptionalLong.empty();
 
     Deliveries(ProtocolLoop loop, StoreLimits limits) {
@@ -56,6 +57,10 @@ final class Deliveries {
     <T> CompletableFuture<T> withRoom(Optional<WorkPriority> pace, Supplier<CompletableFuture<T>> piece) {
         return room.computeIfAbsent(pace, first -> new ConcurrencyLimiter(() -> piecesAtOnce))
                 .pass(piece);
+    }
+
+    FarWindow windowTo(Holder far) {
+        return windows.computeIfAbsent(far.node().name(), first -> new FarWindow());
     }
 
     /** How long a part has to wait. Sockets are served by the loops, so a piece in one burst would take a small machine from its clients. */
