@@ -61,6 +61,11 @@ final class CompactionTurns<D> {
         }
     }
 
+    /** For the next look, as there is no room for all at once. */
+    void requireTurns() {
+        looksSinceShortage = Math.min(looksSinceShortage, LOOKS_IN_TURNS - 2);
+    }
+
     boolean isShort() {
         return looksSinceShortage < LOOKS_IN_TURNS;
     }

@@ -8,12 +8,15 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
@@ -61,6 +65,7 @@ final class Upkeep implements AutoCloseable {
     private final Room room;
     private final NoteFile note;
     private final List<ScheduledExecutorService> timers = new CopyOnWriteArrayList<>();
+    private final ExecutorService halting = Executors.newCachedThreadPool(Pools.named("disk-halt"));
     private final Set<RocksDisk> halted = ConcurrentHashMap.newKeySet();
     private final CompactionTurns<RocksDisk> turns = new CompactionTurns<>();
     private Duration gatePatience = REACHES_GATE_WITHIN;
@@ -207,7 +212,14 @@ final class Upkeep implements AutoCloseable {
                 }
             });
         }
-        turns.look(room.usableBytes(), List.copyOf(disks), farBehind, disk -> usesItsTurn(disk, isPatient));
+        if (room.usableBytes() - overrunOf(disk -> true) < CompactionTurns.LEAST_ROOM_BYTES) {
+            turns.requireTurns();
+        }
+        turns.look(
+                room.usableBytes() - overrunOf(disk -> running(disk) > 0),
+                List.copyOf(disks),
+                farBehind,
+                disk -> usesItsTurn(disk, isPatient));
         // An abort throws a compaction's work away, so between short holds a long one would never end. But one that
         // stands still keeps its thread and its files, which another may need.
         boolean standsStill = isHeld && farBehind.isEmpty() && !turns.isShort();
@@ -215,12 +227,24 @@ final class Upkeep implements AutoCloseable {
         if (standsStill) {
             bringToGates();
         }
+        List<RocksDisk> stopping = new ArrayList<>();
+        List<RocksDisk> resuming = new ArrayList<>();
         forEachDisk(disk -> {
             boolean waits = isHeld
                     ? !(standsStill && running(disk) > 0 && isStill(disk))
                     : (isDeferred && !disk.isTidying()) || (isPatient && canWait(disk));
-            setHalted(disk, !turns.allows(disk) || (waits && !farBehind.contains(disk)));
+            boolean halts = !turns.allows(disk) || (waits && !farBehind.contains(disk));
+            if (halts && halted.add(disk)) {
+                stopping.add(disk);
+            } else if (!halts && halted.contains(disk)) {
+                resuming.add(disk);
+            }
         });
+        haltTogether(stopping);
+        resuming.forEach(disk -> attempt(disk, it -> {
+            halted.remove(it);
+            it.database().run(RocksDB::resumeAllCompactions);
+        }));
         // A disk compacts from its opening until the next look halts it.
         boolean crawls = isDeferred && disks.stream().noneMatch(RocksDisk::isTidying);
         double cores = crawls ? 0 : budget.cores() * (budget.isFilling() ? PART_BESIDE_FILLS : 1);
@@ -251,13 +275,25 @@ final class Upkeep implements AutoCloseable {
         gatePatience = patience;
     }
 
-    private void setHalted(RocksDisk disk, boolean halts) {
-        if (halts && halted.add(disk)) {
-            disk.database().gate().setShut(false);
-            disk.database().run(RocksDB::abortAllCompactions);
-        } else if (!halts && halted.remove(disk)) {
-            disk.database().run(RocksDB::resumeAllCompactions);
-        }
+    /** An abort waits for its database's compactions, which may wait for the threads of others. Those must not write on meanwhile. */
+    void haltTogether(List<RocksDisk> stopping) {
+        CompletableFuture.allOf(stopping.stream()
+                        .map(disk -> CompletableFuture.runAsync(() -> attempt(disk, Upkeep::halt), halting))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+    }
+
+    private static void halt(RocksDisk disk) {
+        disk.database().gate().setShut(false);
+        disk.database().run(RocksDB::abortAllCompactions);
+    }
+
+    /** About what the compactions of those disks would write after they had been told to stop. */
+    private long overrunOf(Predicate<RocksDisk> counts) {
+        AtomicLong bytes = new AtomicLong();
+        forEachDisk(disk -> bytes.addAndGet(
+                counts.test(disk) ? Overrun.of(disk.database(), room.space().usedBytes()) : 0));
+        return bytes.get();
     }
 
     private static boolean isStill(RocksDisk disk) {
@@ -301,13 +337,15 @@ final class Upkeep implements AutoCloseable {
     }
 
     private void forEachDisk(Consumer<RocksDisk> action) {
-        for (RocksDisk disk : disks) {
-            try {
-                action.accept(disk);
-            } catch (RuntimeException e) {
-                // Of a disk's failure its replica has been told.
-                Bugs.reportIfBug(e);
-            }
+        disks.forEach(disk -> attempt(disk, action));
+    }
+
+    private static void attempt(RocksDisk disk, Consumer<RocksDisk> action) {
+        try {
+            action.accept(disk);
+        } catch (RuntimeException e) {
+            // Of a disk's failure its replica has been told.
+            Bugs.reportIfBug(e);
         }
     }
 
@@ -325,5 +363,6 @@ final class Upkeep implements AutoCloseable {
         while (!timers.stream().allMatch(ScheduledExecutorService::isTerminated)) {
             LockSupport.parkNanos(1_000_000);
         }
+        halting.shutdown();
     }
 }

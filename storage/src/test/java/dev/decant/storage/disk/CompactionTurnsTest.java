@@ -81,6 +81,14 @@ class CompactionTurnsTest {
         assertThat(after(CompactionTurns.LOOKS_OF_A_FIRST_TURN, ROOM, true)).containsExactly("a");
     }
 
+    @Test
+    void theyTakeTurnsForAsLongAsThereIsNoRoomForAll() {
+        turns.requireTurns();
+        assertThat(after(1, ROOM, true)).hasSize(1);
+
+        assertThat(after(1, ROOM, true)).isEqualTo(DISKS);
+    }
+
     /** Gives those that may then compact. */
     private List<String> after(int looks, long usableBytes, boolean isCompacting) {
         for (int look = 0; look < looks; look++) {

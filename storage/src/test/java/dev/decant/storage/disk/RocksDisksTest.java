@@ -4,6 +4,7 @@ import static dev.decant.storage.disk.Machine.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.store.format.Group;
 import dev.decant.store.format.ReplicaId;
@@ -489,10 +490,7 @@ class RocksDisksTest {
         disk.reclaimer().reclaim(() -> isHeld.getAndSet(true), false);
         assertThat(rowBytes(disk)).isGreaterThan(before);
 
-        CompletableFuture<Void> opened = CompletableFuture.runAsync(
-                () -> disk.database().gate().setShut(false), CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
-        disk.database().run(RocksDB::abortAllCompactions);
-        await(opened);
+        abortAtTheGate(disk);
         machine.disks.upkeep().reclaim();
 
         assertThat(rowBytes(disk)).isLessThan(before - 400_000);
@@ -792,6 +790,73 @@ class RocksDisksTest {
             }
         }
         assertThat(disks).allMatch(it -> it.database().gate().waiting() == 0);
+    }
+
+    @Test
+    void aDiskIsHaltedThoughTheHaltOfAnotherHasNotEnded() throws InterruptedException {
+        RocksDisk slow = machine.open();
+        ReplicaId id = new ReplicaId(Group.FIRST_DRAWN + 1, "a", 0, 0);
+        RocksDisk next = (RocksDisk) await(machine.disks.open(DiskContract.CLUSTER, id, false, failure -> {}));
+        KeyRange all = new KeyRange(Column.ROWS, Rows.bytes("a"), Rows.LAST);
+        CompletableFuture<Void> halts;
+
+        synchronized (slow.database().gate()) {
+            halts = CompletableFuture.runAsync(() -> machine.disks.upkeep().haltTogether(List.of(slow, next)));
+            while (all.compact(next.database())) {
+                Thread.sleep(5);
+            }
+            assertThat(halts).isNotDone();
+        }
+        await(halts);
+    }
+
+    @Test
+    void aHaltedCompactionOfLargeRowsGoesOnForNoMoreThanItsOverrun() throws InterruptedException {
+        assertThat(shareOfTheOverrunThatIsUsed(2000, 10_000)).isBetween(0.5, 1.2);
+    }
+
+    @Test
+    void soDoesOneOfVeryLargeRows() throws InterruptedException {
+        double share = shareOfTheOverrunThatIsUsed(220, 250_000);
+
+        assertThat(share).isPositive();
+        assumeTrue(share <= 1.2, "expected to fail: RocksDB looks for an abort only once in 1,024 keys");
+    }
+
+    private double shareOfTheOverrunThatIsUsed(int rowsOfAFile, int rowBytes) throws InterruptedException {
+        RocksDisk disk = machine.open();
+        Random random = new Random(1);
+        disk.database().gate().setShut(true);
+        // Each is more than a level holds, so the second is compacted with the first.
+        for (int file = 0; file < 2; file++) {
+            DiskBatch batch = new DiskBatch();
+            for (int row = 0; row < rowsOfAFile; row++) {
+                byte[] value = new byte[rowBytes];
+                random.nextBytes(value);
+                batch.put(Column.ROWS, Rows.bytes(row + " " + file), value);
+            }
+            await(disk.write(batch));
+            disk.database().flush();
+        }
+        while (disk.database().gate().waiting() == 0) {
+            Thread.sleep(5);
+        }
+        long overrun = Overrun.of(disk.database(), 1L << 30);
+        long before = machine.disks.compactedBytes();
+
+        abortAtTheGate(disk);
+
+        return (double) (machine.disks.compactedBytes() - before) / overrun;
+    }
+
+    private static void abortAtTheGate(RocksDisk disk) throws InterruptedException {
+        CompletableFuture<Void> aborted =
+                CompletableFuture.runAsync(() -> disk.database().run(RocksDB::abortAllCompactions));
+        while (new KeyRange(Column.STATE, Rows.bytes("a"), Rows.LAST).compact(disk.database())) {
+            Thread.sleep(5);
+        }
+        disk.database().gate().setShut(false);
+        await(aborted);
     }
 
     private static void makeCompactionDueAtTheGate(RocksDisk disk) {

@@ -69,6 +69,10 @@ final class WriteQueue {
 
     private static final long MOST_KEPT_BYTES = 512 << 20;
     private static final int KEPT_SHARE = 50;
+
+    /** A compaction of large rows may write so much after it has been told to stop. A node that holds little keeps a quarter of what it holds. */
+    private static final long LEAST_KEPT_BYTES = 64 << 20;
+
     private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** Beside clients, streams go in steps of this part of a page. A whole one would hold up the loop, and a sync, for too long. */
@@ -271,21 +275,24 @@ final class WriteQueue {
      */
     void requireRoom() {
         // A full node that has rebooted serves no read until it has the few rows that it lacks.
-        if (!hasRoom(isVoting.getAsBoolean() ? 1 : 2)) {
+        if (!hasRoom(isVoting.getAsBoolean())) {
             throw new Unavailable(Reason.FULL, Reason.FULL.words(), null);
         }
     }
 
     boolean hasRoom() {
-        return hasRoom(1);
+        return hasRoom(true);
     }
 
-    /** Whether so great a part of its reserve is free. */
-    private boolean hasRoom(int part) {
+    /** @param keepsAll otherwise it keeps only half of its reserve, and nothing for a compaction that is slow to stop */
+    private boolean hasRoom(boolean keepsAll) {
         Disks.Space space = context.ports().disks().space();
         long least = context.limits().leastFreeBytes();
-        long forCompaction = Math.min(MOST_KEPT_BYTES, space.usedBytes() / KEPT_SHARE);
-        return space.freeBytes() >= (Group.hasLines(state.group()) ? least / 8 : least + forCompaction) / part;
+        long forCompaction = Math.max(
+                keepsAll ? Math.min(LEAST_KEPT_BYTES, space.usedBytes() / 4) : 0,
+                Math.min(MOST_KEPT_BYTES, space.usedBytes() / KEPT_SHARE));
+        return space.freeBytes()
+                >= (Group.hasLines(state.group()) ? least / 8 : least + forCompaction) / (keepsAll ? 1 : 2);
     }
 
     void votesWhile(BooleanSupplier isVoting) {

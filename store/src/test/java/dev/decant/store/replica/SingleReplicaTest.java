@@ -306,6 +306,15 @@ class SingleReplicaTest {
     }
 
     @Test
+    void aSmallDiskKeepsRoomForACompactionThatIsSlowToStop() {
+        node.disk.bytes = 400 << 20;
+        node.disk.freeBytes = 80 << 20;
+
+        assertThatThrownBy(() -> loop.await(group.write("site0", group.rows("k", 1, 5))))
+                .hasMessageContaining("disk is full");
+    }
+
+    @Test
     void theOnlyCopyIsNeverSetAside() {
         List<Row> rows = group.rows("k", 1, 5);
         loop.await(group.write("site0", rows));
