@@ -7,7 +7,7 @@ const {spawnSync, dir, east, west, sleep, must, range, say, noise, call, table, 
 
 const removals = (prefix, count) => Object.fromEntries(range(count).map(i => [`${prefix}${i}`, null]));
 
-probe('clients-beside-a-healing', async () => {
+probe(require('node:path').basename(process.argv[1], '.js'), async () => {
   const [steady, behind] = await Promise.all([table('steady', 'hot', 8), table('behind', 'hot', 8)]);
   const large = process.env.PATCHES ? range(8).map(i => `${behind}/docs/large-${i}`) : [];
   const patch = async (server, doc, body) => {
@@ -57,4 +57,5 @@ probe('clients-beside-a-healing', async () => {
   promise(!failed.length, `requests got ${[...new Set(failed.map(it => it.status))]}`);
   promise(spawnSync('grep', ['-rqE', 'lease-lapsed|invariant-broken', `${dir}/logs`]).status === 1 && !dead().length, 'a lease lapsed, or a process broke');
   promise(seconds < 60, `the sites agreed only after ${seconds} s`);
+  promise(answers.every(it => it.took < 5000), `${answers.filter(it => it.took >= 5000).length} requests took 5 s or more`);
 });
