@@ -1,18 +1,23 @@
 package dev.decant.mover.groups;
 
+import dev.decant.mover.config.Settings;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.Barriers;
 import dev.decant.store.transfer.CollectionNotes;
 import dev.decant.store.transfer.ErasureCalls;
 import dev.decant.store.transfer.HeardCopies;
 import dev.decant.store.transfer.MarkReader;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +33,8 @@ final class AbsentReplicas {
     /** About 35 MB of the catalog. A move with more waits until the nodes answer or are removed. */
     private static final long MOST_LISTED = 1_000_000;
 
+    private final Settings settings;
+    private final Barriers barriers;
     private final Copies copies;
     private final Replicas replicas;
     private final StoreClient store;
@@ -35,7 +42,9 @@ final class AbsentReplicas {
     /** The targets of the moves that wait, so that they do not count again at each try. */
     private final Set<String> withTooMany = new HashSet<>();
 
-    AbsentReplicas(Copies copies) {
+    AbsentReplicas(Settings settings, Copies copies, Barriers barriers) {
+        this.settings = settings;
+        this.barriers = barriers;
         this.copies = copies;
         this.replicas = copies.replicas();
         this.store = replicas.store();
@@ -92,13 +101,37 @@ final class AbsentReplicas {
                                                         mark.body().vector(),
                                                         store.limits().callTimeout())
                                                 .thenAccept(covered -> {})
-                                        : copies.hear(
+                                        : (getsMarkers(incarnation, shard) ? Async.done() : requireCaughtUp(holder))
+                                                .thenCompose(caughtUp -> copies.hear(
                                                         holder,
                                                         shard,
                                                         task.table(),
                                                         source,
-                                                        Copies.sieveOf(task.table(), incarnation))
+                                                        Copies.sieveOf(task.table(), incarnation)))
                                                 .thenCompose(heard -> requireVoucher(mark.body())))));
+    }
+
+    private boolean getsMarkers(TableIncarnation incarnation, Shard shard) {
+        return incarnation.everLive(settings.sites()).stream()
+                .anyMatch(it -> it.id().equals(shard.storage()) && !incarnation.hasExpired(it));
+    }
+
+    /** A document that reached the replica after its hearing would have no voucher, and no marker either. */
+    private CompletableFuture<Void> requireCaughtUp(Holder holder) {
+        Duration timeout = store.limits().callTimeout();
+        return replicas.group(holder.id().group())
+                .thenCompose(group -> Async.map(
+                        settings.sites().stream().filter(group::isIn).toList(),
+                        site -> barriers.vectorOf(group.id(), site)))
+                .thenApply(vectors -> vectors.stream().reduce(LogVector.EMPTY, LogVector::raise))
+                .thenCompose(all -> store.quorums()
+                        .patient()
+                        .call(
+                                holder,
+                                ReplicaCalls.COVER,
+                                new ReplicaCalls.Cover(all, List.of(), timeout.dividedBy(2)),
+                                timeout))
+                .thenAccept(covered -> {});
     }
 
     /** Without that or a list, its purge would take the deleted documents for last copies. */

@@ -64,7 +64,7 @@ final class MarkerCollection {
         this.replicas = copies.replicas();
         this.barriers = barriers;
         this.lost = lost;
-        this.absent = new AbsentReplicas(copies);
+        this.absent = new AbsentReplicas(settings, copies, barriers);
         this.rounds = roundsOf(ports, settings, replicas.store());
     }
 
