@@ -1,12 +1,9 @@
 package dev.decant.client;
 
-import dev.decant.client.DecantException.Refused;
-import dev.decant.client.DecantException.Unanswered;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, finding and deleting tables. */
@@ -104,23 +101,15 @@ public final class Tables {
     public Call<Void> delete(Table table, Duration retain) {
         Request request = Request.delete("tables", table.name())
                 .query("retain", Request.spell(retain))
-                .query("id", Objects.requireNonNull(table.id()));
-        Call<Void> deleted = transport.call(request).map(accepted -> null);
-        return () -> Chain.recover(deleted.async(), Tables::doneIfGone);
+                .query("id", Objects.requireNonNull(table.id()))
+                // It tells a retry from a call that finds the table deleted by another, with another retention.
+                .idempotencyKey(UUID.randomUUID().toString());
+        return transport.call(request).map(accepted -> null);
     }
 
     /** The deleted tables of this name that are still retained, the latest first. */
     public Call<List<Deleted>> listDeleted(String name) {
         record All(List<Deleted> tables) {}
         return transport.call(Request.get("tables", name, "deleted"), All.class).map(All::tables);
-    }
-
-    /** A try that went unanswered, and then one that finds the table gone, have done what was asked. */
-    private static CompletableFuture<Void> doneIfGone(Throwable failure) {
-        return failure.getCause() instanceof Unanswered unanswered
-                        && unanswered.getCause() instanceof Refused refused
-                        && refused.code().equals("table-not-found")
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(failure);
     }
 }

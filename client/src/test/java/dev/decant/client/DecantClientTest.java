@@ -490,14 +490,17 @@ class DecantClientTest {
     }
 
     @Test
-    void aDeleteNamesItsTableByIdAndIsDoneIfARetryFindsItGone() {
+    void aDeleteNamesItsTableByIdAndIsNotDoneIfAnotherCallHasDeletedIt() {
         server.answers(200, TABLE).answers(503, problem("unavailable")).answers(404, problem("table-not-found"));
         Tables tables = to(server.url()).build().tables();
         Call<Void> delete = tables.delete(tables.get("reviews").execute(), null);
 
-        delete.execute();
+        assertThatExceptionOfType(Unanswered.class).isThrownBy(delete::execute).withCauseInstanceOf(Refused.class);
 
         assertThat(server.heard.subList(1, 3)).allMatch(it -> it.line().equals("DELETE /v1/tables/reviews?id=t1"));
+        assertThat(server.heard.get(2).headers().getFirst("Idempotency-Key"))
+                .isNotNull()
+                .isEqualTo(server.heard.get(1).headers().getFirst("Idempotency-Key"));
         assertThatExceptionOfType(Refused.class).isThrownBy(delete::execute);
     }
 
