@@ -202,7 +202,8 @@ public final class MoveReconciler {
 
     /**
      * A promotion that a later order followed before every site had confirmed it. Its batch still waits for that. So do this
-     * site's clients, who need the old primary until the switch, unless the table is leaving or going back there.
+     * site's clients, who need the old primary until the switch, unless the table is leaving or going back there. If it moves
+     * on, so does an operator who wants to switch the old ring off.
      */
     private Optional<OrderState> overtakenPromotion(MoveTask task) {
         boolean needsSwitch = !task.order().isDeletion()
@@ -213,6 +214,8 @@ public final class MoveReconciler {
         return task.incarnation().liveOrders().stream()
                 .findFirst()
                 .filter(it -> needsSwitch
+                        || (task.order().kind() == Order.Kind.MOVE
+                                && it.order().from().isPresent())
                         || (batchWaits && !it.order().terms().batch().isEmpty()))
                 .filter(it -> it.step() == Step.PROMOTED)
                 .filter(it -> task.order().rank().isAbove(it.rank())

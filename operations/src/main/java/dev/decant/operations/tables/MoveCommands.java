@@ -30,6 +30,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Orders, shows and steers moves. {@code by} names the operator, for the record. */
 public final class MoveCommands {
@@ -218,12 +219,23 @@ public final class MoveCommands {
                             rollback ? Order.Kind.ROLLBACK : Order.Kind.CANCEL,
                             incarnation.primary(),
                             Optional.of(back),
-                            Order.Terms.retaining(
-                                    rollback ? move.order().terms().retain() : Duration.ZERO),
+                            Order.Terms.retaining(rollback ? retentionOf(incarnation, move, back) : Duration.ZERO),
                             commandQueue.origin(by, ""),
                             incarnation.stillRetained(settings.sites()));
                     return place(facts, order, Step.CREATED);
                 }));
+    }
+
+    /** A cancel retains nothing. If it has crossed a promotion, its rollback goes by the order that it undid. */
+    private static Duration retentionOf(TableIncarnation incarnation, OrderState move, Storage back) {
+        Stream<OrderState> undone = incarnation.orders().stream()
+                .filter(it -> move.rank().isAbove(it.rank()) && it.order().targets(back));
+        return Stream.concat(Stream.of(move), undone)
+                .map(OrderState::order)
+                .filter(it -> it.kind() != Order.Kind.CANCEL)
+                .findFirst()
+                .map(it -> it.terms().retain())
+                .orElse(Duration.ZERO);
     }
 
     /**

@@ -401,6 +401,23 @@ class BatchTest {
         assertThat(table("t0").storages()).anyMatch(it -> it.shards() == 2);
     }
 
+    @Test
+    void anExpirySkipsARollbackOnlyUntilThatIsPromoted() {
+        start(1);
+        apply(EAST, "batch b\nt0 placement=cold");
+        await(() -> status(EAST).state() == State.DONE);
+        List<BatchSweep.Ordered> back = rollBack(EAST).ordered();
+
+        BatchSweep.Outcome early = ask(EAST, server -> server.batches().expire("b"));
+        await(() -> isOn("t0", "hot"));
+        BatchSweep.Outcome later = ask(EAST, server -> server.batches().expire("b"));
+
+        assertThat(early.skipped()).singleElement().matches(it -> it.reason().contains("is not promoted yet"));
+        assertThat(later.skipped()).isEmpty();
+        assertThat(later.ordered()).isEqualTo(back);
+        await(() -> table("t0").storages().size() == 1);
+    }
+
     private BatchSweep.Outcome rollBack(int site) {
         return ask(site, server -> server.batches().rollBack("b", "test"));
     }
