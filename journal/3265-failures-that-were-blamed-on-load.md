@@ -14,3 +14,5 @@
 | `upgrade-goes-back`: 396 failures | A site's only new node and its Cassandra were both silent for 25 s, so the cause lay outside either | Inferred. It now failed 0 of 7,457 |
 | `soak` had no first move | Its threads ran for 432 s, and waited 6,621 s for a core | Measured then |
 | 521 failures after `add-site`, and those after a node's kill | **Not shown.** [2061](2061-the-long-runs-of-nodes-and-sites.md) could not reproduce the first, and the second's reasons were never recorded | Not played |
+
+The short `new-credentials` was later played once on bc365a1b, with seven cores to itself. None of its 31,917 requests failed. That does not show the cause of the earlier handshakes' failures.

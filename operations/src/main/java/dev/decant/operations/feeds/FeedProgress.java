@@ -25,6 +25,9 @@ public final class FeedProgress implements Erasures.FeedPositions {
 
     private static final int GROUPS_AT_ONCE = 32;
 
+    /** A reader's largest page. A gap that another log has echoed shows only in a page that reaches it. */
+    private static final int ENTRIES_AHEAD = 1000;
+
     private final StoreClient client;
     private final Limits limits;
     private final FeedStore store;
@@ -103,7 +106,10 @@ public final class FeedProgress implements Erasures.FeedPositions {
         }
         return logs.exists(at.group())
                 .thenCompose(exists -> exists
-                        ? logs.entries(at.group(), at.seat(), new LogCalls.AskEntries(at.vector(), scope, 1))
+                        ? logs.entries(
+                                        at.group(),
+                                        at.seat(),
+                                        new LogCalls.AskEntries(at.vector(), scope, ENTRIES_AHEAD))
                                 .thenApply(page -> page.body().isTooLate())
                         : departures.anyBeyond(at.group(), scope, at.vector()));
     }
