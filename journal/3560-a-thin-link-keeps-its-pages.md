@@ -6,7 +6,7 @@
 
 **Fix.** A connection knows whether it has lately spent most of its time within frames. While it has, a stream doubts nothing, earns no more credit, and no fetch or comparison is given up. Once in such a spell one page is asked of another sender, which takes over if that comes within a second.
 
-On real processes at 1 Mbit/s, with 16 MB behind, another table's move was purged within 20 s, and a repair ended. A move of that table itself took 290 s and 35.3 MB, as both of its copies have the backlog.
+On real processes at 1 Mbit/s, with 16 MB behind, another table's move was purged within 20 s, and a repair ended within 150 s and 17.7 MB. A move of that table itself took 290 s and 35.3 MB, as both of its copies have the backlog.
 
 **An option that lost,** by reasoning: changing the sender once in a spell, untried. It throws three pages of each group away, and not one.
 
