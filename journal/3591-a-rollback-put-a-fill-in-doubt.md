@@ -8,4 +8,4 @@
 
 **Cost.** One more vector in a voucher. Those of earlier releases lack it, so a collection that they have heard can still end this way.
 
-**Tests.** The story `a-rollback-over-two-moves-doubts-nothing` failed before. `ChainsOfMovesTest` plays random chains of orders with no fault, and allows nothing in `doubted/`. Two of 13 chains failed before, one of them on such a mirror.
+**Tests.** The story `a-rollback-over-two-moves-doubts-nothing` failed before. `ChainsOfMovesTest` plays random chains of orders with no fault, and allows nothing in `doubted/`. Two of 13 chains failed before, one of them on such a mirror. The case of 3417 passes.

@@ -8,4 +8,4 @@
 
 **Cost.** A call to each site for each such shard. Beside a lasting lag, a table with over a million markers waits for its end. By reading, a write or a fill's piece that stalls until after the hearing can still be saved.
 
-**Test.** The story `a-lagging-cancelled-mirror-doubts-nothing` failed before.
+**Test.** The story `a-lagging-cancelled-mirror-doubts-nothing` failed before. The outside test now erased all 24, in one run.
