@@ -30,7 +30,7 @@ public interface Remains {
         return leftOut() != LeftOut.NOTHING;
     }
 
-    /** Whether it is known that no join has had to rely on it. */
+    /** Whether it is known that no join has had to rely on it, and that no run has kept it. */
     boolean isSpare();
 
     /** Done once it is not spare any more, for good. */

@@ -360,13 +360,15 @@ final class Salvage {
                                 .reduce(LogVector.EMPTY, LogVector::raise));
     }
 
+    /** For good. A later run could not tell why, and the operator may be copying it by then. */
     private CompletableFuture<Void> keep(Folder from) {
-        kept.add(from.rows.remains());
-        close(
-                from,
-                Event.REMAINS_KEPT,
-                "is kept in aside/, as what cannot be read of it may be the last copy of a write");
-        return Async.done();
+        return from.rows.remains().markNeeded().thenRun(() -> {
+            kept.add(from.rows.remains());
+            close(
+                    from,
+                    Event.REMAINS_KEPT,
+                    "is kept in aside/, as what cannot be read of it may be the last copy of a write");
+        });
     }
 
     private CompletableFuture<Void> delete(Folder from) {
