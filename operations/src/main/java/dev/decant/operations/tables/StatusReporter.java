@@ -7,6 +7,7 @@ import dev.decant.mover.copy.Checkpoints.Prefill;
 import dev.decant.mover.groups.Erasures;
 import dev.decant.mover.schedule.WaitReasons;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
@@ -92,8 +93,16 @@ final class StatusReporter {
         boolean hasGoneBack = facts.incarnationOf(move.order().rank())
                 .filter(it -> it.hasGoneBackBehind(move.to()))
                 .isPresent();
-        // Before the board, as an erasure that ends leaves the list last.
-        return (move.superseded() ? Erasures.isListed(ports, move.to().id()) : CompletableFuture.completedFuture(true))
+        boolean hasMirrored = move.step().isAtLeast(Step.MIRRORING);
+        if (!hasMirrored
+                && facts.orders().anyMatch(it -> it.rank().isAbove(move.order().rank()) && it.reached(Step.PROMOTED))) {
+            return CompletableFuture.completedFuture(move.with(move.waitingFor(), MoveStatus.Erasure.NEVER));
+        }
+        // Before the board, as an erasure that ends leaves the list last. Until it has mirrored, a site may yet list
+        // it.
+        return (move.superseded() && hasMirrored
+                        ? Erasures.isListed(ports, move.to().id())
+                        : CompletableFuture.completedFuture(true))
                 .thenCompose(isListed -> new CollectionBoard(
                                 ports.metadata(), move.to().id())
                         .read()
@@ -136,7 +145,7 @@ final class StatusReporter {
                 !driven && !purged,
                 driven && !purged && move.isPaused(),
                 move.order().terms().hold() && !move.isHeld(),
-                isUndoable(facts, move, from),
+                isUndoable(facts, move, oldCopyOf(move, from)),
                 wayBack(facts, move)
                         .filter(back -> isCancellable(facts, move, back))
                         .isPresent(),
@@ -186,6 +195,17 @@ final class StatusReporter {
     private static boolean isPruned(OrderState move, TableIncarnation incarnation) {
         return incarnation.top().rank().isAbove(move.rank())
                 && incarnation.find(move.rank()).isEmpty();
+    }
+
+    /** Once a promotion that a cancel has crossed is pruned, only the cancel's sweeps name the copy that it left. */
+    private static Storage oldCopyOf(OrderState move, Storage from) {
+        return move.confirmations().stream()
+                .filter(it -> it.step() == Step.MIRRORING && move.order().targets(from))
+                .map(Fact.Confirmed::primary)
+                .filter(id -> !id.isEmpty() && !id.equals(from.id()))
+                .findFirst()
+                .map(id -> new Storage(id, "", 1))
+                .orElse(from);
     }
 
     static boolean isUndoable(TableFacts facts, OrderState move, Storage from) {
