@@ -105,6 +105,27 @@ class ConsoleIT {
         browser.stopsSeeing("Hold until promoted by hand");
         confirm("Cancel move");
         assertThat(browser.run("return window.keys.at(-1)")).isNotNull();
+        browser.sees("cancel by", "Start a move");
+        browser.stopsSeeing("Roll back");
+    }
+
+    @Test
+    void noPlacementIsChosenForATableWhoseOwnIsClosed() {
+        client.tables().create("atlases", "hot", 1).execute();
+        browser.run("""
+                const send = fetch;
+                window.fetch = async (path, call) => {
+                  const answer = await send(path, call);
+                  if (!String(path).endsWith("/v1/tables/atlases")) return answer;
+                  return new Response((await answer.text()).replaceAll('"hot"', '"closed"'), answer);
+                };""");
+        browser.click("Tables");
+        browser.click("atlases");
+        browser.click("Start a move");
+        browser.sees("It is on closed/1");
+
+        assertThat(browser.count("select[name=placement]:invalid")).isOne();
+        browser.click("Close");
     }
 
     @Test

@@ -12,6 +12,9 @@ const SHARD_COUNTS = Array.from({ length: 17 }, (_, power) => 2 ** power);
 const isUnderWay = (move) =>
   move?.state === "queued" || STEPS.slice(0, STEPS.indexOf("promoted")).includes(move?.state);
 
+// The cancel of a cancel is taken, but does nothing.
+const canBeUndone = (move) => (move.cancellable ?? move.undoable) && move.from.id !== move.to.id;
+
 export const tablePage = {
   async load({ name, query }) {
     const [table, chosen, audit] = await Promise.all([
@@ -47,7 +50,7 @@ function moveCard(move, table, sites) {
       Progress: `${percent(fraction)}, ${number(rows)} rows, ${bytes(move.progress.bytes)}`,
       Order: `${move.kind} by ${move.orderedBy} in ${move.orderedIn}`,
       At: clock(move.orderedAt),
-      "Can be undone": (move.cancellable ?? move.undoable) ? "yes" : "no",
+      "Can be undone": canBeUndone(move) ? "yes" : "no",
       Id: h("code", move.id),
     }),
     waitingFor(move.waitingFor),
@@ -72,7 +75,7 @@ function steering(move) {
     move.state === "consistent" && steer("Promote", "promote", `Make ${to} the primary.`, { kind: "primary" }),
     move.paused && steer("Resume", "resume", "Let the move go on."),
     !move.paused && isUnderWay(move) && steer("Pause", "pause", "Stop the move where it is, until it is resumed."),
-    (move.cancellable ?? move.undoable) && undo,
+    canBeUndone(move) && undo,
   ];
 }
 
@@ -80,7 +83,8 @@ function startButton({ name, id, primary }, placements) {
   const select = (field, values) =>
     h(
       "select",
-      { name: field },
+      { name: field, required: "" },
+      !values.includes(primary[field]) && h("option", { value: "" }, "Choose one"),
       values.map((value) => h("option", { selected: value === primary[field] }, value)),
     );
   return action("Start a move", {
