@@ -169,19 +169,11 @@ public final class DeadMachines {
      */
     public CompletableFuture<Void> giveUp(List<NodeRef> dead, List<NodeRef> spares) {
         NodeRegister register = store.nodes();
-        return withCatalog(store.directory().nodes())
-                .thenCompose(listed -> register.standings()
-                        .thenCompose(standings -> Async.forEach(
-                                        spares.stream()
-                                                .filter(spare -> listed.stream()
-                                                        .noneMatch(
-                                                                it -> it.name().equals(spare.name())))
-                                                .toList(),
-                                        1,
-                                        it -> register.add(it, standings.of(it).ordered(Standing.Stage.ARRIVING)))
-                                .thenCompose(added -> Async.forEach(
-                                        dead,
-                                        dead.size(),
-                                        it -> register.set(it, standings.of(it).ordered(Standing.Stage.GIVEN_UP))))));
+        return withCatalog(register.standings())
+                .thenCompose(standings -> register.addUnlisted(spares)
+                        .thenCompose(added -> Async.forEach(
+                                dead,
+                                dead.size(),
+                                it -> register.set(it, standings.of(it).ordered(Standing.Stage.GIVEN_UP)))));
     }
 }

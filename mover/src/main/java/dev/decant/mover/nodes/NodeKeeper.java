@@ -130,7 +130,21 @@ public final class NodeKeeper {
                         WRITES_AT_ONCE,
                         node -> conclude(survey, node, nextStage(survey, node, dead, shares, next)))
                 .thenCompose(concluded -> Async.forEach(next, WRITES_AT_ONCE, it -> Async.bestEffort(name(it))))
-                .thenCompose(named -> Async.forEach(untold(survey), WRITES_AT_ONCE, this::list));
+                .thenCompose(named -> Async.forEach(untold(survey), WRITES_AT_ONCE, this::list))
+                .thenCompose(told -> store.nodes().unlistedAmong(successorsInCatalog(survey), store.metadata()::poll))
+                .thenCompose(store.nodes()::addUnlisted);
+    }
+
+    /** The command that gave a spare the catalog may have been killed before it could list it. */
+    private static List<NodeRef> successorsInCatalog(SiteSurvey survey) {
+        return survey.groups().stream()
+                .filter(it -> Group.isCatalog(it.id()))
+                .flatMap(it -> it.latestIn(survey.site()).stream())
+                .filter(it -> it.admitted() && it.id().rank() > 0)
+                .map(Holder::node)
+                .filter(it -> survey.stageOf(it).takesReplicas())
+                .distinct()
+                .toList();
     }
 
     /**

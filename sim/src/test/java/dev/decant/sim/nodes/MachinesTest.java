@@ -247,6 +247,24 @@ class MachinesTest {
     }
 
     @Test
+    void aSpareIsListedThoughTheCommandThatGaveItTheCatalogWasKilled() {
+        SimulatedNode spare = world.nodes().addNode("east", "catalog");
+        world.runFor(ofSeconds(2));
+        store.node("east-catalog1").die();
+        store.node("east-catalog2").cutPower();
+        store.node("east-catalog2").recover();
+        world.runFor(ofSeconds(20));
+        StoreClient client = world.nodes().clientIn(0);
+        DeadMachines machines = new DeadMachines(client);
+
+        world.await(
+                machines.replaceInCatalog(world.await(world.nodes().operator().agreeTo(machines))));
+        world.runFor(ofMinutes(1));
+
+        assertThat(world.await(client.directory().nodes())).contains(spare.self());
+    }
+
+    @Test
     void aSpareThatWasNamedForALivingSeatTakesTheDeadOne() {
         store.ask(role -> role.background().hold(ofSeconds(20)));
         world.runFor(ofSeconds(2));

@@ -100,6 +100,26 @@ public record NodeRegister(StoreClient store) {
         return set(node, standing).thenCompose(written -> store.directory().list(List.of(node)));
     }
 
+    /** For spares that have taken the catalog's replicas while it could not list them. */
+    public CompletableFuture<Void> addUnlisted(List<NodeRef> spares) {
+        return unlistedAmong(spares, store.metadata()::read)
+                .thenCompose(unlisted -> Async.forEach(
+                        unlisted,
+                        1,
+                        spare -> standingOf(spare).thenCompose(it -> add(spare, it.ordered(Standing.Stage.ARRIVING)))));
+    }
+
+    public CompletableFuture<List<NodeRef>> unlistedAmong(List<NodeRef> nodes, MetadataReads.Source source) {
+        return nodes.isEmpty()
+                ? CompletableFuture.completedFuture(nodes)
+                : store.directory()
+                        .nodes(source)
+                        .thenApply(listed -> nodes.stream()
+                                .filter(node -> listed.stream()
+                                        .noneMatch(it -> it.name().equals(node.name())))
+                                .toList());
+    }
+
     /** Before these nodes are listed. Those that are new to a ring which their site already has will take their share of it. */
     CompletableFuture<Void> expect(List<NodeRef> nodes) {
         return store.directory().nodes().thenCompose(listed -> {
