@@ -1491,6 +1491,7 @@ components:
                     nodes: {type: integer}
                     down: {type: array, items: {type: string}}
                     catchingUp: {type: array, items: {type: string}}
+                    full: {type: array, items: {type: string}, description: The nodes that refuse writes for want of room.}
                     failuresToOutage: {type: integer, description: "How many more nodes must fail, at the least, for some documents to lose their quorum."}
               name: {type: string}
               newsAgeSeconds: {type: [number, "null"], description: Null if it has never been heard from.}

@@ -281,6 +281,20 @@ class ExitCodesTest {
     }
 
     @Test
+    void theStatusNamesFullNodesIfItsServerDoes() {
+        String status = "200 {'traffic':{},'placements':[],'sites':[{'name':'east','newsAgeSeconds':0,'processes':[],"
+                + "'rings':[{'name':'hot','nodes':3,'down':[],'catchingUp':[],'failuresToOutage':2%s}]}]}";
+        answers("GET /v1/batches", "200 {'batches':[]}");
+
+        answers("GET /v1/status", status.formatted(",'full':['hot-1']"));
+        assertThat(decant("status").exits(OK).out())
+                .contains("3/3 up", "full: hot-1")
+                .doesNotContain("outage");
+        answers("GET /v1/status", status.formatted(""));
+        assertThat(decant("status").exits(OK).out()).doesNotContain("full");
+    }
+
+    @Test
     void aCancelThatIsRepeatedSendsNothing() {
         String stay = MOVE + "'created','undoable':true,'kind':'cancel','from':%s,'to':%s}".formatted(STORAGE, STORAGE);
         answers("GET /v1/tables/t", "200 {'name':'t','move':" + stay + "}");

@@ -12,9 +12,20 @@ public record Status(
     /**
      * A ring's storage nodes in one site.
      *
+     * @param full those that refuse writes for want of room. A server of an earlier release names none
      * @param failuresToOutage how many more must fail, at the least, for some documents to lose their quorum
      */
-    public record Ring(String name, int nodes, List<String> down, List<String> catchingUp, int failuresToOutage) {}
+    public record Ring(
+            String name,
+            int nodes,
+            List<String> down,
+            List<String> catchingUp,
+            List<String> full,
+            int failuresToOutage) {
+        public Ring {
+            full = full == null ? List.of() : full;
+        }
+    }
 
     /**
      * An API server or a mover.

@@ -89,7 +89,8 @@ public final class StatusVerb implements Runnable {
                 .map(Member::name)
                 .toList();
         String all = Stream.concat(
-                        named("not ready", unready), site.rings().stream().flatMap(StatusVerb::trouble))
+                        named("not ready", unready),
+                        site.rings().stream().flatMap(ring -> Stream.concat(trouble(ring), named("full", ring.full()))))
                 .collect(Collectors.joining("; "));
         return all.isEmpty() ? null : all;
     }

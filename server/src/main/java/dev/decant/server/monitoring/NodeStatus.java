@@ -10,9 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state {@link #UP}, {@link #CATCHING_UP}, {@link #DRAINING}, {@link #DRAINED}, or {@link #DOWN}, which is also how a node looks that is beyond a cut or has a failed disk
  * @param replicas those that it holds or is getting
+ * @param isFull whether any of them refuses rows for want of room
  */
 public record NodeStatus(
-        String name, String site, String rack, String state, Standing.Stage stage, int replicas, Figures figures) {
+        String name,
+        String site,
+        String rack,
+        String state,
+        Standing.Stage stage,
+        int replicas,
+        boolean isFull,
+        Figures figures) {
     public static final String UP = "up";
     public static final String CATCHING_UP = "catching-up";
     public static final String DOWN = "down";
@@ -38,8 +46,16 @@ public record NodeStatus(
                         report.rowsPerSecond(),
                         report.compacting(),
                         report.setAside());
+        boolean isFull = report != null && report.replicas().stream().anyMatch(NodeCalls.ReplicaReport::isFull);
         return new NodeStatus(
-                node.name(), node.site(), node.rack(), stateOf(stage, replicas, report), stage, replicas, figures);
+                node.name(),
+                node.site(),
+                node.rack(),
+                stateOf(stage, replicas, report),
+                stage,
+                replicas,
+                isFull,
+                figures);
     }
 
     private static String stateOf(Standing.Stage stage, int replicas, NodeCalls.@Nullable Report report) {

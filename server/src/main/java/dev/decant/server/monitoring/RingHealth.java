@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param failuresToOutage how many more nodes must fail, at the least, for some rows to lose their quorum
  */
-public record RingHealth(String name, int nodes, List<String> down, List<String> catchingUp, int failuresToOutage) {
+public record RingHealth(
+        String name, int nodes, List<String> down, List<String> catchingUp, List<String> full, int failuresToOutage) {
 
     static RingHealth of(String name, List<NodeStatus> nodes, int failuresToOutage) {
         return new RingHealth(
@@ -15,6 +16,7 @@ public record RingHealth(String name, int nodes, List<String> down, List<String>
                 nodes.size(),
                 named(nodes, NodeStatus.DOWN),
                 named(nodes, NodeStatus.CATCHING_UP),
+                nodes.stream().filter(NodeStatus::isFull).map(NodeStatus::name).toList(),
                 failuresToOutage);
     }
 

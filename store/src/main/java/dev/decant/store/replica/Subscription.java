@@ -36,6 +36,7 @@ final class Subscription {
 
     private static final int LEAST_PAGES = 3;
     private static final int PROBES_WAITED_OUT = 10;
+    private static final int MOST_LOOKS_FOR_ROOM = 10;
     /** Batches that may wait, without their rows, for a comparison to end. */
     private static final int MOST_UNADOPTED = 1 << 14;
 
@@ -110,6 +111,18 @@ final class Subscription {
 
     private void retry() {
         core.after(core.restAfter(failures++), this::start);
+        setFlows(false);
+    }
+
+    /** A new stream would bring the same rows. But one must be tried now and then: a purge may have taken them, and its seal makes room. */
+    private void awaitRoom(int looks) {
+        core.after(core.limits().probeEvery(), () -> {
+            if (looks <= 1 || core.queue().hasRoom()) {
+                start();
+            } else {
+                awaitRoom(looks - 1);
+            }
+        });
         setFlows(false);
     }
 
@@ -399,7 +412,11 @@ final class Subscription {
             if (!isOver()) {
                 flow = null;
                 turn++;
-                retry();
+                if (Unavailable.Reason.of(failure) == Unavailable.Reason.FULL) {
+                    awaitRoom(Math.min(++failures, MOST_LOOKS_FOR_ROOM));
+                } else {
+                    retry();
+                }
             }
             return null;
         }
