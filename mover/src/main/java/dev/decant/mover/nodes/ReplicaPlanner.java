@@ -80,7 +80,10 @@ final class ReplicaPlanner {
         if (!holder.admitted()) {
             node.expect(group.bytes - PlannedGroup.bytesOf(survey, holder));
             // One that waits for a neighbour must not keep the node from taking others.
-            node.incoming -= survey.othersVote(group.group, holder.seat()) ? 0 : 1;
+            node.incoming -=
+                    survey.othersVote(group.group, holder.seat()) || survey.waitsOnlyForRoom(group.group, holder.seat())
+                            ? 0
+                            : 1;
         }
         group.nodes.add(node);
         seats.add(new Seat(group, holder.seat()));
@@ -94,6 +97,7 @@ final class ReplicaPlanner {
         seats.stream()
                 .filter(this::hasLostItsSuccessor)
                 .forEach(seat -> placeFor(seat, true).ifPresent(to -> propose(seat, to, false)));
+        rebuildBesideFullDisks();
         List<Seat> leaving = seats.stream()
                 .filter(it -> it.node().isLeaving() && survey.othersVote(it.group.group, it.number))
                 .toList();
@@ -122,6 +126,20 @@ final class ReplicaPlanner {
             share.ifPresentOrElse(seat -> propose(seat, emptiest, false), () -> arriving.remove(emptiest));
         }
         return proposed;
+    }
+
+    /** A group with two replicas that are too full to join has no quorum until one has a successor. They go one at a time. */
+    private void rebuildBesideFullDisks() {
+        for (Seat seat : seats) {
+            Group group = seat.group.group;
+            if (proposed.size() < MOST_IN_A_ROUND
+                    && seat.node().isLeaving()
+                    && survey.waitsOnlyForRoom(group, seat.number)
+                    && !survey.othersVote(group, seat.number)
+                    && proposed.stream().noneMatch(it -> it.from().id().group() == group.id())) {
+                rebuild(seat);
+            }
+        }
     }
 
     /** If too few nodes would stay for all of a ring's drains to end, some wait, so that the others can. */

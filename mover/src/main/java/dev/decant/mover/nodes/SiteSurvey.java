@@ -79,6 +79,19 @@ public record SiteSurvey(
         return group.seats() > 1 && voters(group) - (hasVoter(group, seat) ? 1 : 0) == group.seats() - 1;
     }
 
+    /** Whether the seat's holder is too full to join, and so is each neighbour that does not vote. Waiting would mend none of them. */
+    boolean waitsOnlyForRoom(Group group, int seat) {
+        return isTooFullToJoin(group.admitted(site, seat))
+                && group.latestIn(site).stream()
+                        .allMatch(it -> it.seat() == seat || hasVoter(group, it.seat()) || isTooFullToJoin(it));
+    }
+
+    private boolean isTooFullToJoin(Holder holder) {
+        return reportOf(holder.node())
+                .filter(it -> it.isTooFullToJoin(holder.id()))
+                .isPresent();
+    }
+
     /**
      * Whether it is a first holder, and both neighbours answer that they know no term of it. It could have voted only after each had
      * synced one. Two emptied disks would say the same, so this counts only for a node that had been found to hold nothing. One neighbour will do if it cannot have forgotten anything. */

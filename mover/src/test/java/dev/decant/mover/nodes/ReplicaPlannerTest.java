@@ -100,6 +100,24 @@ class ReplicaPlannerTest {
     }
 
     @Test
+    void replicasThatAreAllTooFullToJoinAreDrainedOneAtATime() {
+        PaperSite site = ring(3, 3, 8);
+        List<NodeRef> old = site.nodes();
+        site.addNodes(3, 3, 10 * TB, ARRIVING);
+        old.forEach(site::fill);
+        old.forEach(site::joinWithout);
+        old.forEach(it -> site.set(it, DRAINING));
+        site.silence(old.get(2));
+        assertThat(site.settle()).isEmpty();
+
+        site.joinWithout(old.get(2));
+        site.settle();
+
+        assertThat(old).allMatch(it -> site.survey().groupsOn(it).isEmpty());
+        assertThat(site.isOnThreeRacks()).isTrue();
+    }
+
+    @Test
     void aNodeWithTwoSeatsOfAGroupGivesOneUp() {
         PaperSite site = ring(3, 1, 1);
         site.move(2, site.nodes().get(0));

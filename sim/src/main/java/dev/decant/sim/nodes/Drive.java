@@ -121,6 +121,11 @@ public final class Drive {
         freeBytes = 24 << 20;
     }
 
+    /** Not even a replica that has to join then takes rows of tables. */
+    public void spendMostOfTheReserve() {
+        freeBytes = 12 << 20;
+    }
+
     private boolean isCrowded() {
         return freeBytes < BYTES / 2;
     }

@@ -89,6 +89,7 @@ final class NodeCommands {
                 case "put-back" -> putBack(node);
                 case "crowd" -> node.drive().setCrowded(true);
                 case "fill" -> node.drive().leaveOnlyTheReserve();
+                case "brim" -> node.drive().spendMostOfTheReserve();
                 case "spoil" ->
                     node.drive().folders().forEach(it -> it.spoil(words.word(3).getBytes(UTF_8)));
                 case "resume" -> {

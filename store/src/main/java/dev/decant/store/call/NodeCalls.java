@@ -113,6 +113,11 @@ public final class NodeCalls {
             return of(replica).filter(ReplicaReport::votes).isPresent();
         }
 
+        /** Whether the replica does not vote, and may have no room for the rows that it must take first. */
+        public boolean isTooFullToJoin(ReplicaId replica) {
+            return of(replica).filter(it -> it.isFull() && !it.votes()).isPresent();
+        }
+
         public boolean hasFailedDisk() {
             return replicas.stream().anyMatch(ReplicaReport::hasFailed);
         }

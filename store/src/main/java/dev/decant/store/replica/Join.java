@@ -6,6 +6,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
+import dev.decant.store.call.NodeCalls;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.ReplicaId;
@@ -148,22 +149,40 @@ final class Join {
                                 it.from().seat() == self.seat() && it.voice().voting());
     }
 
-    /** A successor's term ends its predecessor's vote. So it first gets the rows, and begins only while the others vote. */
+    /** A successor's term ends its predecessor's vote. So it first gets the rows, and begins only while the others vote, or that vote is lost anyway. */
     private CompletableFuture<Void> prepareToSucceed(Group view, List<Holder> neighbours, boolean isAbandoned) {
-        Holder source = neighbours.isEmpty() ? view.admitted(self.site(), self.seat()) : neighbours.get(0);
+        Holder predecessor = view.admitted(self.site(), self.seat());
+        Holder source = neighbours.isEmpty() ? predecessor : neighbours.get(0);
         return ping(source)
                 .thenCompose(meetings::takeAllOf)
                 // Whatever is left until the term is out lengthens the moment in which neither of the two votes.
                 .thenCompose(taken -> Async.forEach(
                         neighbours, 1, it -> Async.bestEffort(ping(it).thenCompose(meetings::takeFillsOf))))
                 .thenCompose(taken -> allVote(neighbours))
-                .thenAccept(vote -> {
-                    if (!vote && !isAbandoned) {
+                .thenCompose(vote ->
+                        vote || isAbandoned ? CompletableFuture.completedFuture(true) : isTooFullToJoin(predecessor))
+                .thenAccept(mayBegin -> {
+                    if (!mayBegin) {
                         throw new Unavailable("it takes over only while both of its neighbours vote");
                     }
                     if (sharesItsNode()) {
                         throw new Unavailable("its node has been given another seat of its group");
                     }
+                });
+    }
+
+    /** Its neighbours may be so too, and then none of them ever votes. The join beside them is one in doubt, which meets the predecessor. */
+    private CompletableFuture<Boolean> isTooFullToJoin(Holder predecessor) {
+        return core.peers()
+                .call(
+                        predecessor.node(),
+                        NodeCalls.REPORT,
+                        Call.NOTHING,
+                        core.limits().probeEvery())
+                .thenApply(report -> report.isTooFullToJoin(predecessor.id()))
+                .exceptionally(failure -> {
+                    core.reportIfBug(failure);
+                    return false;
                 });
     }
 

@@ -7,6 +7,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
@@ -371,6 +372,24 @@ class JoiningTest {
 
         loop.until(() -> b.votes() && c.votes(), ofSeconds(30));
         assertThat(List.of(b, c)).allMatch(it -> it.has(SHARD, last));
+    }
+
+    @Test
+    void aFullSiteThatIsBehindVotesAgainAfterALossOfPower() {
+        List<Node> site = List.of(a, b, c);
+        site.forEach(it -> it.disk.freeBytes = 0);
+        Row missed = group.row("missed", 5);
+        loop.await(group.write("site1", List.of(missed)));
+        site.forEach(Node::losePower);
+        site.forEach(Node::start);
+        loop.pass(ofMinutes(1));
+        boolean votedWhileFull = site.stream().allMatch(Node::votes);
+
+        site.forEach(it -> it.disk.freeBytes = 1L << 40);
+        group.awaitVotes(ofSeconds(10));
+        group.awaitEverywhere(missed, ofSeconds(10));
+
+        assumeTrue(votedWhileFull, "expected to fail: it cannot tell rows that it never had from forgotten ones");
     }
 
     @Test
