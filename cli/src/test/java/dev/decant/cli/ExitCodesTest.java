@@ -44,6 +44,8 @@ class ExitCodesTest {
     private static final String CREATING = "{'name':'t','id':'1'}";
     private static final String MOVE = "{'id':'m','table':'t','timeline':[],'progress':{},'state':";
     private static final String RESERVED = "200 {'results':[{'status':200,'reservation':'r1'}]}";
+    private static final String CHANGE =
+            "200 {'changes':[{'table':'t','tableId':'1','key':'k','version':'1','doc':{}}],'ack':'a','caughtUp':false}";
     private static final String REVOKED = "401 {'code':'token-invalid'}";
     private static final String NO_TABLE = "404 {'code':'table-not-found'}";
 
@@ -178,13 +180,19 @@ class ExitCodesTest {
 
     @Test
     void aFeedsReadIsRefusedOnlyUntilItHasAcknowledged() {
-        String change =
-                "200 {'changes':[{'table':'t','tableId':'1','key':'k','version':'1','doc':{}}],'ack':'a','caughtUp':false}";
-        answers("GET /v1/feeds/f/changes", change, REVOKED);
+        answers("GET /v1/feeds/f/changes", CHANGE, REVOKED);
         answers("POST /v1/feeds/f/acks", "200 {'name':'f'}");
 
         decant("feed read f").exits(FAILED);
         decant("feed read f").exits(REFUSED);
+    }
+
+    @Test
+    void norIsItRefusedAfterAnAckThatMayHaveCounted() {
+        answers("GET /v1/feeds/f/changes", CHANGE);
+        answers("POST /v1/feeds/f/acks", "503 {'code':'unavailable'}", REVOKED);
+
+        decant("feed read f").exits(UNREACHABLE);
     }
 
     @Test

@@ -4,19 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.decant.mover.groups.LeftLogs;
 import dev.decant.operations.feeds.Feed;
+import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.nodes.StoreWorld;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,8 +59,75 @@ class FeedsAndReplicasTest extends FeedSite {
     }
 
     @Test
+    void norIsItReadFromEachCopyOfAMove() {
+        Feed feed = feedOf("hot");
+        move("hot", "cold", true);
+        world.runFor(Duration.ofMinutes(1));
+        IntStream.range(0, 300).forEach(key -> put("hot", "k" + key, 1));
+        world.runFor(Duration.ofMinutes(1));
+
+        List<String> given = new ArrayList<>();
+        for (int segment = 0; segment < 64; segment++) {
+            FeedQuery query = new FeedQuery("reader", "hot", segment, 64, 1000, Duration.ZERO);
+            world.await(server.ask(role -> role.feeds().read(feed, query, () -> true)))
+                    .changes()
+                    .forEach(it -> given.add(it.row().key().text()));
+        }
+
+        assertThat(Set.copyOf(given)).hasSize(300);
+        assumeTrue(given.size() == 300, "expected to fail: both copies log each write");
+    }
+
+    @Test
     void aFeedThatNeverCatchesUpLearnsOfALostLog() {
         Feed feed = feedOf("cold");
+        loseTheLogOfAMovedWrite();
+        IntStream.range(0, 500).forEach(key -> put("cold", "later" + key, 1));
+
+        assertThat(world.await(read(feed)).isCaughtUp()).isFalse();
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() -> world.await(read(feed))).hasMessageContaining("no longer reach back");
+    }
+
+    @Test
+    void theLookOfAnotherReaderDoesNotPutOffItsOwn() {
+        feedOf("cold");
+        feedOf("hot");
+        Feed feed = world.await(server.ask(role -> role.feeds().create("all", "")));
+        loseTheLogOfAMovedWrite();
+        put("hot", "later", 1);
+
+        assertThat(world.await(read(feed, "hot")).isCaughtUp()).isFalse();
+        assertThat(world.await(read(feed)).isCaughtUp()).isFalse();
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(() -> world.await(read(feed))).hasMessageContaining("no longer reach back");
+        assertThat(world.await(read(feed, "hot")).changes()).hasSize(1);
+    }
+
+    @Test
+    void aLostLogExpiresNoFeedOfOtherTables() {
+        Feed feed = feedOf("cold");
+        Feed other = feedOf("hot");
+        loseTheLogOfAMovedWrite();
+
+        assertThat(world.await(read(other)).isCaughtUp()).isTrue();
+        assertThatThrownBy(() -> world.await(read(feed))).hasMessageContaining("no longer reach back");
+    }
+
+    @Test
+    void movesThatRaceKeepEachOthersLogs() {
+        LeftLogs left = new LeftLogs(world.nodes().clientIn(0).metadata(), 1);
+        world.await(CompletableFuture.allOf(
+                left.record(7, "one", "move", LogVector.of(1, 5)),
+                left.record(7, "other", "move", LogVector.of(2, 9))));
+
+        assertThat(world.await(left.read(List.of(7L))).apply(7).logged())
+                .isEqualTo(LogVector.of(1, 5).raise(LogVector.of(2, 9)));
+    }
+
+    private void loseTheLogOfAMovedWrite() {
         put("cold", "k", 1);
         world.runFor(Duration.ofSeconds(30));
         move("cold", "hot", false);
@@ -65,12 +136,6 @@ class FeedsAndReplicasTest extends FeedSite {
         left.forEach(SimulatedNode::empty);
         left.forEach(SimulatedNode::restart);
         world.runFor(Duration.ofMinutes(1));
-        IntStream.range(0, 500).forEach(key -> put("cold", "later" + key, 1));
-
-        assertThat(world.await(read(feed)).isCaughtUp()).isFalse();
-        world.runFor(Duration.ofSeconds(5));
-
-        assertThatThrownBy(() -> world.await(read(feed))).hasMessageContaining("no longer reach back");
     }
 
     @Test
@@ -114,6 +179,20 @@ class FeedsAndReplicasTest extends FeedSite {
 
     @Test
     void aWriteThatAFullPrimaryRefusedHoldsUpNoEarlierChange() {
+        assertThat(consume(feedBehindAWriteThatAFullPrimaryRefused())).containsExactly("k", "other");
+    }
+
+    @Test
+    void norDoesItFailACallThatFindsNothingElse() {
+        Feed feed = feedBehindAWriteThatAFullPrimaryRefused();
+        assertThat(consume(feed)).isNotEmpty();
+
+        boolean isAnswered = world.await(read(feed).handle((page, failure) -> failure == null));
+
+        assumeTrue(isAnswered, "expected to fail: the feed can neither report that write nor pass over it");
+    }
+
+    private Feed feedBehindAWriteThatAFullPrimaryRefused() {
         Feed feed = feedOf("hot");
         move("hot", "cold", true);
         world.runFor(Duration.ofMinutes(1));
@@ -121,7 +200,6 @@ class FeedsAndReplicasTest extends FeedSite {
         put("hot", "other", 1);
         world.nodes().nodesOf("hot", 0).subList(0, 2).forEach(it -> it.drive().leaveOnlyTheReserve());
         assertThatThrownBy(() -> put("hot", "k", 2)).hasRootCauseInstanceOf(Unavailable.class);
-
-        assertThat(consume(feed)).containsExactly("k", "other");
+        return feed;
     }
 }

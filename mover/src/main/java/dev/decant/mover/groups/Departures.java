@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * How far the logs of other sites' groups reached when a table was moved off them. A fill logs none of that again. So if those sites are
- * retired, a feed has missed a change that still exists only if it is behind one of these. They lie beside the feeds, in the site's own catalog.
+ * How far a group's logs reached when a table was moved off it. A fill logs none of that again. So if those logs go with their sites or
+ * disks, a feed has missed a change that still exists only if it is behind one of these. They lie beside the feeds, in the site's own catalog.
  */
 public record Departures(MetadataStore metadata, int pageLines) {
     /** No feed covers it, as no real log has this id. */

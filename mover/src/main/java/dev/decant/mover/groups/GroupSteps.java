@@ -252,11 +252,11 @@ public final class GroupSteps implements StepWork {
                 1,
                 source -> copies.replicas()
                         .isHere(source)
-                        .thenCompose(isHere -> isHere ? recordLeftLogs(source) : recordDeparture(task, source)));
+                        .thenCompose(isHere -> isHere ? recordLeftLogs(task, source) : recordDeparture(task, source)));
     }
 
     /** Only what two replicas have, or one lost disk would expire feeds. */
-    private CompletableFuture<Void> recordLeftLogs(Storage source) {
+    private CompletableFuture<Void> recordLeftLogs(MoveTask task, Storage source) {
         StoreClient store = copies.replicas().store();
         GroupLogs logs = new GroupLogs(store.loop(), store.quorums(), store.limits());
         LeftLogs left = new LeftLogs(ports.metadata(), settings.limits().partitionPageLines());
@@ -264,7 +264,11 @@ public final class GroupSteps implements StepWork {
                 Shard.allOf(source).stream().map(Shard::group).distinct().toList(),
                 GROUPS_AT_ONCE,
                 group -> logs.readable(group, 0)
-                        .thenCompose(marks -> left.record(group, marks.body().vector())));
+                        .thenCompose(marks -> left.record(
+                                group,
+                                task.table(),
+                                task.order().moveId(),
+                                marks.body().vector())));
     }
 
     private CompletableFuture<Void> recordDeparture(MoveTask task, Storage source) {

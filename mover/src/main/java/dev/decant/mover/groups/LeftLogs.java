@@ -1,42 +1,72 @@
 package dev.decant.mover.groups;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 
 /**
  * How far a quorum of each of the site's own groups had logged when a table last left it. A fill logs none of that again. So if the group
- * has less one day, and a feed has not read that far, it has missed changes that still exist. Unlike {@link Departures}, a group has one row.
+ * has less one day, and a feed has not read that far, it may have missed changes that still exist. {@link Departures} says of which tables.
  */
 public record LeftLogs(MetadataStore metadata, int pageLines) {
     private static final MetadataPartition LEFT = MetadataPartition.ofSite("left-logs");
 
-    CompletableFuture<Void> record(long group, LogVector logged) {
-        String name = Group.nameOf(group);
-        return metadata.read(LEFT, name, 1).thenCompose(rows -> {
-            LogVector before = vectorsOf(rows).apply(group);
-            return before.covers(logged)
-                    ? CompletableFuture.completedFuture(null)
-                    : metadata.write(LEFT, List.of(Departures.rowOf(name, before.raise(logged))));
-        });
+    /** @param ofUnknownTables the part for which no departures were recorded. It has a row under the group's bare name */
+    public record Left(LogVector logged, LogVector ofUnknownTables) {
+        private static final Left NOTHING = new Left(LogVector.EMPTY, LogVector.EMPTY);
+
+        private Left with(MetadataRow row) {
+            LogVector more = Departures.loggedIn(row);
+            return new Left(
+                    logged.raise(more), row.key().contains(" ") ? ofUnknownTables : ofUnknownTables.raise(more));
+        }
     }
 
-    /** By group. */
-    public CompletableFuture<LongFunction<LogVector>> read() {
-        return MetadataReads.all(metadata::read, LEFT, pageLines).thenApply(LeftLogs::vectorsOf);
+    /** Each log has a row of its own. Of two whole vectors that race, the store would keep only one. */
+    public CompletableFuture<Void> record(long group, String table, String move, LogVector logged) {
+        List<MetadataRow> rows = logged.logs().stream()
+                .map(log -> Departures.rowOf(
+                        Group.nameOf(group) + " " + Long.toHexString(log), LogVector.of(log, logged.at(log))))
+                .toList();
+        return rows.isEmpty()
+                ? Async.done()
+                : metadata.write(LEFT, rows)
+                        .thenCompose(written -> new Departures(metadata, pageLines).record(group, table, move, logged));
     }
 
-    private static LongFunction<LogVector> vectorsOf(List<MetadataRow> rows) {
-        Map<String, LogVector> vectors =
-                rows.stream().collect(Collectors.toMap(MetadataRow::key, Departures::loggedIn));
-        return group -> vectors.getOrDefault(Group.nameOf(group), LogVector.EMPTY);
+    /** @param groups ascend */
+    public CompletableFuture<LongFunction<Left>> read(List<Long> groups) {
+        Map<String, Left> found = new HashMap<>();
+        LongFunction<Left> byGroup = group -> found.getOrDefault(Group.nameOf(group), Left.NOTHING);
+        if (groups.isEmpty()) {
+            return completedFuture(byGroup);
+        }
+        String end = Group.nameOf(groups.get(groups.size() - 1)) + "~";
+        return MetadataReads.walk(
+                        (from, limit) -> metadata.read(LEFT, from, limit),
+                        Group.nameOf(groups.get(0)),
+                        pageLines,
+                        page -> {
+                            for (MetadataRow row : page) {
+                                String group = row.key().split(" ", -1)[0];
+                                found.put(
+                                        group,
+                                        found.getOrDefault(group, Left.NOTHING).with(row));
+                            }
+                            return completedFuture(
+                                    page.stream().allMatch(row -> row.key().compareTo(end) < 0));
+                        })
+                .thenApply(read -> byGroup);
     }
 }

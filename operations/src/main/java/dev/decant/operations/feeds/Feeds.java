@@ -19,7 +19,6 @@ import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.quorum.GroupLogs;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** What clients do with this site's feeds. Any of its servers takes any call, and keeps nothing between calls that matters. */
 public final class Feeds {
     private static final int MOST = 1000;
-    private static final Duration LOOK_EVERY = Duration.ofSeconds(10);
     private static final int GROUPS_AT_ONCE = 64;
 
     /** Among a feed's positions, it says that movers have recorded {@link Departures} for all of its life. Those of 0.3.0 did not. */
@@ -48,15 +46,11 @@ public final class Feeds {
     private final LogEnds logEnds;
     private final Departures departures;
     private final LeftLogs leftLogs;
+    private final LostLogs lostLogs;
     private final FeedTurns turns;
 
     /** The groups whose logs did not answer the last call that read them. */
     private final Set<Long> silent = new HashSet<>();
-
-    /** The feeds whose logs have lately been looked for, and those that lacked one. */
-    private final Set<Long> lookedAt = new HashSet<>();
-
-    private final Set<Long> lacking = new HashSet<>();
 
     public Feeds(
             Ports ports, Limits limits, StoreClient client, Catalog catalog, Documents documents, LogEnds logEnds) {
@@ -68,6 +62,7 @@ public final class Feeds {
         this.client = client;
         this.store = new FeedStore(ports.metadata(), limits.partitionPageLines());
         this.logs = new GroupLogs(loop, client.quorums(), client.limits());
+        this.lostLogs = new LostLogs(loop, logs, leftLogs, departures);
         this.changes = new ChangeReader(
                 new LoggedTables(new StorageOwners(ports.metadata()), catalog, limits.cachedTables()),
                 documents,
@@ -149,9 +144,10 @@ public final class Feeds {
                                 groups,
                                 GROUPS_AT_ONCE,
                                 group -> presentOrFirst(group, ends.get(group)).thenAccept(positions::add))))
-                .thenCompose(asked -> leftLogs.read())
+                .thenCompose(asked -> leftLogs.read(
+                        positions.stream().map(FeedPosition::group).sorted().toList()))
                 .thenApply(left -> positions.stream()
-                        .map(it -> it.raise(left.apply(it.group()), it.seat()))
+                        .map(it -> it.raise(left.apply(it.group()).logged(), it.seat()))
                         .toList());
     }
 
@@ -275,39 +271,8 @@ public final class Feeds {
                                         .orElse(positions),
                                 after.isPresent())
                         .run(isWanted)
-                        .thenCompose(page -> requireNoneLost(feed, positions, page.isCaughtUp())
+                        .thenCompose(page -> lostLogs.requireNone(feed, query, positions, page.isCaughtUp())
                                 .thenApply(whole -> page)));
-    }
-
-    /** A busy feed may never catch up. Its pages wait for no silent group, so that look goes on beside them. */
-    private CompletableFuture<Void> requireNoneLost(Feed feed, List<FeedPosition> positions, boolean isCaughtUp) {
-        if (isCaughtUp || lacking.contains(feed.id())) {
-            return requireNoneLost(feed, positions);
-        }
-        if (lookedAt.add(feed.id())) {
-            Async.whenEnded(requireNoneLost(feed, positions), (whole, failure) -> {
-                if (failure != null && Async.cause(failure) instanceof RequestRefused) {
-                    lacking.add(feed.id());
-                }
-                loop.after(LOOK_EVERY, () -> lookedAt.remove(feed.id()));
-            });
-        }
-        return Async.done();
-    }
-
-    /** Logs that were lost with their disks leave no gap that a read would meet. */
-    private CompletableFuture<Void> requireNoneLost(Feed feed, List<FeedPosition> positions) {
-        return leftLogs.read()
-                .thenCompose(left -> Async.forEach(
-                        positions.stream()
-                                .filter(it -> !it.vector().covers(left.apply(it.group())))
-                                .toList(),
-                        GROUPS_AT_ONCE,
-                        it -> logs.present(it.group(), it.seat()).thenAccept(marks -> {
-                            if (!it.vector().raise(marks.body().vector()).covers(left.apply(it.group()))) {
-                                throw FeedRead.expired(feed);
-                            }
-                        })));
     }
 
     /** An ack of an earlier feed of the name changes nothing. */

@@ -11,6 +11,7 @@ import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +29,9 @@ final class FeedExpiry {
     /** When one of the feed's tables last left other sites' groups. */
     private long departedAt = -1;
 
+    /** The same for each of the site's own groups. */
     private final Map<String, Long> leftAt = new HashMap<>();
+
     private final Set<String> brokenGroups = new HashSet<>();
 
     FeedExpiry(InvariantChecker checker, int site, List<String> tables) {
@@ -42,12 +45,12 @@ final class FeedExpiry {
                     && call.caller().site() == site
                     && tables.contains(
                             ((MetadataRow) call.payload().get(0)).key().split(" ", -1)[0])) {
-                departedAt = world.timeline().now();
-            }
-            if (call.target().equals("left-logs") && call.caller().site() == site) {
-                call.payload()
-                        .forEach(row -> leftAt.put(
-                                ((MetadataRow) row).key(), world.timeline().now()));
+                String group = partition.substring(DEPARTURES.length());
+                if (world.nodes().guests().isGuest(HexFormat.fromHexDigitsToLong(group), site)) {
+                    departedAt = world.timeline().now();
+                } else {
+                    leftAt.put(group, world.timeline().now());
+                }
             }
         });
         world.nodes().trios().listen(new Trios.Listener() {
