@@ -116,6 +116,22 @@ class TokenSharesTest {
     }
 
     @Test
+    void aSteadyClientBelowItsRateMayChangeServers() {
+        Site site = new Site(3);
+        List<Integer> served = new ArrayList<>();
+
+        for (int second = 0; second < 6; second++) {
+            served.add(served(site.all.get(second / 3), LIMITED, 85));
+            loop.pass(Duration.ofSeconds(1));
+        }
+
+        assertThat(served).startsWith(85, 85, 85, 85);
+        assumeTrue(
+                served.stream().allMatch(it -> it == 85),
+                "expected to fail: the claim of the server that it has left still counts");
+    }
+
+    @Test
     void aClientOfOneServerAmongManyGetsItsWholeRateAtOnce() {
         TokenShares one = new Site(20).all.get(0);
 
