@@ -920,8 +920,56 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3410](3410-an-interrupted-rotation-skipped-a-step.md) An interrupted rotation skipped a step.
 - [3411](3411-going-back-needs-the-new-nodes.md) Going back needs the new nodes (open).
 - [3412](3412-a-cancel-tied-a-switch-to-an-older-ring.md) A cancel tied a switch to an older ring.
-- [3413](3413-an-expired-reservation-works-again.md) An expired reservation works again (open).
+- [3413](3413-an-expired-reservation-works-again.md) An expired reservation worked again.
 - [3414](3414-a-busy-feed-passed-over-a-lost-log.md) A busy feed passed over a lost log.
 - [3415](3415-bursts-below-a-rate-got-429.md) Bursts below a rate got 429.
 - [3416](3416-costs-runs-and-leads.md) What the fixes from 3200 on cost, and what is left to follow.
-- [3417](3417-a-rollback-over-two-moves-stalls-an-erasure.md) A rollback over two moves stalls an erasure (open).
+- [3417](3417-a-rollback-over-two-moves-stalls-an-erasure.md) A rollback over two moves stalls an erasure.
+- [1540](1540-what-proves-a-disk-whole.md) What proves a disk whole.
+- [3500](3500-a-purge-beside-a-snapshot-freed-nothing.md) A purge beside a snapshot freed nothing on a full disk.
+- [3501](3501-a-turn-at-compaction-had-no-end.md) A turn at compaction had no end.
+- [3502](3502-passing-read-errors-set-a-group-aside.md) Read errors that pass could set a whole group aside.
+- [3503](3503-one-replica-was-enough-for-purged.md) One replica was enough for `purged`.
+- [3504](3504-a-promotion-waited-for-full-replicas.md) A promotion waited five seconds for each full replica.
+- [3505](3505-compactions-took-the-last-byte.md) Compactions took a disk's last byte.
+- [3506](3506-three-stalls-of-full-disks-that-stay.md) Three stalls of full disks that stay.
+- [3530](3530-a-lost-log-expired-other-tables-feeds.md) A lost log expired the feeds of other tables.
+- [3531](3531-racing-moves-dropped-a-left-log.md) Racing moves dropped a part of a left log's record.
+- [3532](3532-one-readers-look-put-off-anothers.md) One reader's look for lost logs put off another's.
+- [3533](3533-two-leads-that-were-no-bugs.md) Two leads that were no bugs.
+- [3534](3534-what-stays-of-feeds-and-rates.md) What stays open of feeds and rates.
+- [3535](3535-a-client-below-its-rate-changed-servers.md) A client below its rate got 429 after it changed servers (open).
+- [3536](3536-where-a-backlogs-time-goes.md) Where a feed's backlog spends its time (open).
+- [3560](3560-a-thin-link-keeps-its-pages.md) A thin link carried pages many times.
+- [3561](3561-a-death-beside-an-unfilled-replica-amid-a-switch.md) A death beside an unfilled replica amid a switch.
+- [3562](3562-a-node-cut-from-its-neighbours-was-chosen-again.md) A node that was cut from its neighbours was chosen again and again.
+- [3563](3563-a-removed-node-was-taken-as-a-spare.md) `node give-up` took a removed node as a spare.
+- [3564](3564-a-full-node-could-not-be-drained-after-a-reboot.md) A full node could not be drained after a reboot.
+- [3565](3565-a-shard-never-crossed-a-thin-link.md) A shard never crossed a thin link.
+- [3566](3566-large-patches-hold-other-tables.md) Large patches hold other tables' requests (open).
+- [3590](3590-stray-rows-ended-every-erasure.md) Stray rows ended every erasure.
+- [3591](3591-a-rollback-put-a-fill-in-doubt.md) A rollback put a fill in doubt.
+- [3592](3592-a-late-row-had-no-voucher.md) A row that came after its hearing had no voucher.
+- [3593](3593-a-switch-was-never-confirmed.md) A switch was never confirmed.
+- [3594](3594-a-rollback-retained-nothing.md) The rollback of a cancel retained nothing.
+- [3595](3595-a-deletion-claimed-anothers-success.md) A deletion claimed another call's success.
+- [3596](3596-three-leads-without-a-fix.md) Three leads without a fix.
+- [3620](3620-the-simulator-dropped-futures.md) The simulator dropped futures.
+- [3621](3621-narrower-excuses.md) Narrower excuses.
+- [3622](3622-an-erasure-waited-for-an-expired-feed.md) An erasure waited for an expired feed.
+- [3623](3623-two-clusters-add-one-site.md) Two clusters add one site (open).
+- [3624](3624-a-new-sites-replicas-never-vote.md) A new site's replicas never vote (open).
+- [3650](3650-a-full-site-had-no-way-back-after-a-loss-of-power.md) A full site had no way back after a loss of power.
+- [3660](3660-a-kept-folder-was-deleted.md) A kept folder was deleted.
+- [3661](3661-a-move-beside-a-lag-was-only-slow.md) A move beside a lag was only slow.
+- [3662](3662-a-status-took-back-what-was-final.md) A status took back what was final.
+- [3663](3663-the-console-offered-what-nobody-meant.md) The console offered what nobody meant.
+- [3664](3664-full-nodes-were-busy-and-unseen.md) Full nodes were busy and unseen.
+- [3665](3665-a-spare-was-never-listed.md) A spare was never listed.
+- [3700](3700-a-rotation-killed-twice-skipped-a-step.md) A rotation that was killed twice skipped a step.
+- [3701](3701-a-queued-resume-lifted-a-later-pause.md) A queued resume lifted a later pause.
+- [3702](3702-a-retired-sites-backup-expired-early.md) A retired site's backup expired early.
+- [3703](3703-a-dead-node-that-was-added-again.md) A dead node that was added again was never replaced.
+- [3704](3704-a-retirement-said-nothing-changed.md) A retirement said that nothing had changed.
+- [3705](3705-a-wait-for-a-drain-never-ended.md) The wait for a drain never ended.
+- [3706](3706-an-outage-of-the-catalog-paged-nobody.md) An outage of the catalog paged nobody.
