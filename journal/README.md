@@ -973,3 +973,5 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3704](3704-a-retirement-said-nothing-changed.md) A retirement said that nothing had changed.
 - [3705](3705-a-wait-for-a-drain-never-ended.md) The wait for a drain never ended.
 - [3706](3706-an-outage-of-the-catalog-paged-nobody.md) An outage of the catalog paged nobody.
+- [3707](3707-a-bad-sector-after-a-loss-of-power.md) A bad sector after a loss of power kept a group down.
+- [3708](3708-two-checks-of-the-simulator-and-the-last-runs.md) Two checks of the simulator, and the last runs.

@@ -16,11 +16,9 @@ import dev.decant.store.format.Voucher;
 import dev.decant.store.replica.ReplicaSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Checks that no purge takes an acknowledged write that any disk of a remaining site held, also if its own site was
@@ -40,7 +38,9 @@ final class PurgedWrites implements Trios.Listener {
     private final World world;
     private final List<Held> held = new ArrayList<>();
     private final List<Purge> purges = new ArrayList<>();
-    private final Set<Doubted> doubted = new HashSet<>();
+
+    /** With the number of purges before each was first saved. A replica that has doubted a row cannot vouch for it. */
+    private final Map<Doubted, Integer> doubted = new HashMap<>();
 
     PurgedWrites(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -85,12 +85,13 @@ final class PurgedWrites implements Trios.Listener {
     /** A document that the table has had, and has lost to no fault, was deleted. */
     private void expectCause(SimulatedNode node, Owner owner, String savedKey, String document) {
         String table = owner.table();
-        doubted.add(new Doubted(table, owner.incarnation(), savedKey, document));
+        int earlier = doubted.computeIfAbsent(
+                new Doubted(table, owner.incarnation(), savedKey, document), first -> purges.size());
         checker.history(table).ifAcknowledged(document, (key, write) -> {
             if (key.text().equals(savedKey)
                     && !mayBePassedOver(table, key, write)
                     && !world.backend().isFenced(node.site())
-                    && !cannotTell(node, Shard.of(owner.storage(), key.hash()), key, write)) {
+                    && !cannotTell(node, Shard.of(owner.storage(), key.hash()), key, write, earlier)) {
                 throw new Violation(
                         "erased",
                         "%s has saved %s/%s at %s from %s in doubted/, though no fault took it",
@@ -104,7 +105,7 @@ final class PurgedWrites implements Trios.Listener {
     }
 
     /** No collection hears a disk while it is lost, and no erasure waits for a removed node. Then only another's purge can tell. */
-    private boolean cannotTell(SimulatedNode node, Shard shard, Key key, Version write) {
+    private boolean cannotTell(SimulatedNode node, Shard shard, Key key, Version write, int earlierPurges) {
         List<Member> replicas = world.nodes().trios().all().stream()
                 .filter(it -> it.group() == shard.group())
                 .flatMap(it -> it.members().stream())
@@ -116,6 +117,7 @@ final class PurgedWrites implements Trios.Listener {
                 && replicas.stream().anyMatch(it -> it.folder().wasPutBackWith(shard, key, write));
         return (isFromOldDisk || checker.erasures().hasEndedWithout(node, shard))
                 && purges.stream()
+                        .limit(earlierPurges)
                         .noneMatch(it -> it.shard.equals(shard)
                                 && it.before
                                         .wholeRow(shard, key)
@@ -191,7 +193,8 @@ final class PurgedWrites implements Trios.Listener {
                 || (found.isEmpty()
                         && mayBePassedOver(table, key, write)
                         && history.documentOf(write)
-                                .map(it -> doubted.contains(new Doubted(table, by.owner.incarnation(), key.text(), it)))
+                                .map(it ->
+                                        doubted.containsKey(new Doubted(table, by.owner.incarnation(), key.text(), it)))
                                 .orElse(true)
                         && (checker.erasures().isLostSinceCollecting(table, key, write)
                                 || by.holders.stream()

@@ -28,6 +28,16 @@ class UnreadableFoldersTest {
     }
 
     @Test
+    void oneIsRebuiltAfterALossOfPower() {
+        nodes.forEach(SimulatedNode::cutPower);
+        nodes.get(0).drive().failReadsOf(replica -> !Group.isCatalog(replica.group()));
+        nodes.forEach(SimulatedNode::restart);
+        store.world().runFor(ofMinutes(3));
+
+        assertThat(store.get("east", "t", "k")).contains("1");
+    }
+
+    @Test
     void twoWaitAndAreThenRebuiltFromTheThird() {
         failReads(2, 10);
         assertThat(failedNodes()).isEqualTo(2);

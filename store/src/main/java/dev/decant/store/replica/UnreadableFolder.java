@@ -31,7 +31,9 @@ final class UnreadableFolder {
         Group group = context.roster().group();
         int needed = Math.min(group.seats() - 1, now - firstFailedAt < PATIENCE.toNanos() ? group.quorum() : 1);
         return context.askNeighbours().thenApply(heard -> {
-            isWaiting = ReplicaContext.votingSeats(heard) < needed;
+            // Neighbours that have rebooted cannot vote before they have met this replica.
+            long open = heard.stream().map(it -> it.from().seat()).distinct().count();
+            isWaiting = open < group.seats() - 1 && ReplicaContext.votingSeats(heard) < needed;
             return !isWaiting;
         });
     }
