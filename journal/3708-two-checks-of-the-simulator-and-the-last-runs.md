@@ -1,6 +1,6 @@
 # Two checks of the simulator, and the last runs
 
-The full CI on 9dad3b40 failed twice. Both changes below are to checks, and **nobody else has read them.**
+The full CI on 9dad3b40 failed twice. Both changes below are to checks, and both were wrong: see [3800](3800-the-last-checks-called-a-site-without-a-catalog.md) and [3802](3802-one-doubt-excused-every-later-one.md).
 
 - In `an-erasure-waits-for-doubted-documents`, the check of 3621 wanted a voucher though all disks were lost. It now counts only the purges from before a row was first doubted.
 - In seed 21, the last checks called a new site's catalog that was catching up. Its nodes had been left out of the wait for readiness, and are now held to it too.

@@ -90,13 +90,25 @@ class TokenSharesTest {
 
     @Test
     void soDoesOneThatFindsTheCapOfAQuietToken() {
+        Site site = siteWithTheCapOfAQuietToken();
+
+        assertThat(site.flood(6) - site.savedUp()).isBetween(600, 1300);
+    }
+
+    @Test
+    void aQuietTokensFirstBurstAddsNothingToItsFlood() {
+        assumeTrue(
+                siteWithTheCapOfAQuietToken().flood(6) <= 1300,
+                "expected to fail: each server has saved up a second's worth");
+    }
+
+    private Site siteWithTheCapOfAQuietToken() {
         Site site = new Site(20);
         site.caps = Map.of("limited", 90.0);
         site.all.forEach(it -> served(it, LIMITED, 1));
         loop.pass(Duration.ofSeconds(2));
         site.settle();
-
-        assertThat(site.flood(6) - site.savedUp()).isBetween(600, 1300);
+        return site;
     }
 
     @Test

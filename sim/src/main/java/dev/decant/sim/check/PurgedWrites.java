@@ -16,9 +16,13 @@ import dev.decant.store.format.Voucher;
 import dev.decant.store.replica.ReplicaSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that no purge takes an acknowledged write that any disk of a remaining site held, also if its own site was
@@ -34,13 +38,16 @@ final class PurgedWrites implements Trios.Listener {
 
     private record Doubted(String table, int incarnation, String key, String document) {}
 
+    private record Saved(SimulatedNode node, Shard shard, Key key, Version write) {}
+
     private final InvariantChecker checker;
     private final World world;
     private final List<Held> held = new ArrayList<>();
     private final List<Purge> purges = new ArrayList<>();
+    private final Set<Doubted> doubted = new HashSet<>();
 
-    /** With the number of purges before each was first saved. A replica that has doubted a row cannot vouch for it. */
-    private final Map<Doubted, Integer> doubted = new HashMap<>();
+    /** With the number of purges before the first such file. */
+    private final Map<Saved, Integer> saved = new HashMap<>();
 
     PurgedWrites(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -85,13 +92,16 @@ final class PurgedWrites implements Trios.Listener {
     /** A document that the table has had, and has lost to no fault, was deleted. */
     private void expectCause(SimulatedNode node, Owner owner, String savedKey, String document) {
         String table = owner.table();
-        int earlier = doubted.computeIfAbsent(
-                new Doubted(table, owner.incarnation(), savedKey, document), first -> purges.size());
+        doubted.add(new Doubted(table, owner.incarnation(), savedKey, document));
         checker.history(table).ifAcknowledged(document, (key, write) -> {
-            if (key.text().equals(savedKey)
-                    && !mayBePassedOver(table, key, write)
+            if (!key.text().equals(savedKey)) {
+                return;
+            }
+            Shard shard = Shard.of(owner.storage(), key.hash());
+            saved.putIfAbsent(new Saved(node, shard, key, write), purges.size());
+            if (!mayBePassedOver(table, key, write)
                     && !world.backend().isFenced(node.site())
-                    && !cannotTell(node, Shard.of(owner.storage(), key.hash()), key, write, earlier)) {
+                    && !cannotTell(node, shard, key, write)) {
                 throw new Violation(
                         "erased",
                         "%s has saved %s/%s at %s from %s in doubted/, though no fault took it",
@@ -105,7 +115,7 @@ final class PurgedWrites implements Trios.Listener {
     }
 
     /** No collection hears a disk while it is lost, and no erasure waits for a removed node. Then only another's purge can tell. */
-    private boolean cannotTell(SimulatedNode node, Shard shard, Key key, Version write, int earlierPurges) {
+    private boolean cannotTell(SimulatedNode node, Shard shard, Key key, Version write) {
         List<Member> replicas = world.nodes().trios().all().stream()
                 .filter(it -> it.group() == shard.group())
                 .flatMap(it -> it.members().stream())
@@ -116,15 +126,23 @@ final class PurgedWrites implements Trios.Listener {
         boolean isFromOldDisk = own.stream().anyMatch(it -> it.folder().replacements() > 0)
                 && replicas.stream().anyMatch(it -> it.folder().wasPutBackWith(shard, key, write));
         return (isFromOldDisk || checker.erasures().hasEndedWithout(node, shard))
-                && purges.stream()
-                        .limit(earlierPurges)
-                        .noneMatch(it -> it.shard.equals(shard)
-                                && it.before
+                && purgesBeforeAnyInDoubt(shard, key, write)
+                        .noneMatch(it -> it.before
                                         .wholeRow(shard, key)
                                         .filter(row -> row.version().compareTo(write) >= 0)
                                         .isPresent()
                                 && replicas.stream().anyMatch(witness -> remembers(witness, it))
                                 && own.stream().allMatch(saver -> hadEntries(it, saver, key)));
+    }
+
+    /** A replica that has itself saved the row cannot vouch for it, and later purges may rest on its voucher. */
+    private Stream<Purge> purgesBeforeAnyInDoubt(Shard shard, Key key, Version write) {
+        return IntStream.range(0, purges.size())
+                .filter(number -> purges.get(number).shard.equals(shard))
+                .takeWhile(number -> number
+                        < saved.getOrDefault(
+                                new Saved(purges.get(number).member.node(), shard, key, write), Integer.MAX_VALUE))
+                .mapToObj(purges::get);
     }
 
     /** A join copies the voucher. */
@@ -193,8 +211,7 @@ final class PurgedWrites implements Trios.Listener {
                 || (found.isEmpty()
                         && mayBePassedOver(table, key, write)
                         && history.documentOf(write)
-                                .map(it ->
-                                        doubted.containsKey(new Doubted(table, by.owner.incarnation(), key.text(), it)))
+                                .map(it -> doubted.contains(new Doubted(table, by.owner.incarnation(), key.text(), it)))
                                 .orElse(true)
                         && (checker.erasures().isLostSinceCollecting(table, key, write)
                                 || by.holders.stream()

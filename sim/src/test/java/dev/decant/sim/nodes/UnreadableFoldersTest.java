@@ -61,6 +61,36 @@ class UnreadableFoldersTest {
         store.end();
     }
 
+    @Test
+    void oneIsRebuiltInTheEndBesideAnEmptyDiskAndARebootedOne() {
+        nodes.forEach(SimulatedNode::cutPower);
+        nodes.get(1).empty();
+        nodes.get(0).drive().failReadsOf(replica -> !Group.isCatalog(replica.group()));
+        nodes.forEach(SimulatedNode::restart);
+        store.world().runFor(ofMinutes(10));
+        assertThat(nodes.get(0).node().report().waitingFor()).contains("cannot be read");
+
+        store.world().runFor(ofMinutes(8));
+
+        assertThat(store.get("east", "t", "k")).contains("1");
+    }
+
+    @Test
+    void theLastCopyStaysBesideTwoEmptyDisks() {
+        nodes.forEach(SimulatedNode::kill);
+        nodes.subList(1, 3).forEach(SimulatedNode::empty);
+        nodes.get(0).drive().failReadsOf(replica -> !Group.isCatalog(replica.group()));
+        nodes.forEach(SimulatedNode::restart);
+        store.world().runFor(ofMinutes(20));
+        assertThat(nodes.get(0).node().report().waitingFor()).contains("cannot be read");
+        assertThat(nodes.get(0).drive().remains()).isEmpty();
+
+        nodes.forEach(it -> it.drive().failReadsOf(replica -> false));
+        store.world().runFor(ofMinutes(1));
+
+        assertThat(store.get("east", "t", "k")).contains("1");
+    }
+
     private void failReads(int howMany, int minutes) {
         for (SimulatedNode node : nodes.subList(0, howMany)) {
             node.kill();

@@ -1,7 +1,14 @@
 package dev.decant.store.replica;
 
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.Answer;
+import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,11 +37,37 @@ final class UnreadableFolder {
         lastFailedAt = now;
         Group group = context.roster().group();
         int needed = Math.min(group.seats() - 1, now - firstFailedAt < PATIENCE.toNanos() ? group.quorum() : 1);
-        return context.askNeighbours().thenApply(heard -> {
-            // Neighbours that have rebooted cannot vote before they have met this replica.
-            long open = heard.stream().map(it -> it.from().seat()).distinct().count();
-            isWaiting = open < group.seats() - 1 && ReplicaContext.votingSeats(heard) < needed;
-            return !isWaiting;
-        });
+        Set<Integer> withRows = new HashSet<>();
+        return context.askNeighbours()
+                .thenCompose(heard -> Async.map(
+                        heard,
+                        it -> hasItsRows(it)
+                                .thenApply(has -> has && withRows.add(it.from().seat()))))
+                .thenApply(asked -> {
+                    isWaiting = withRows.size() < needed;
+                    return !isWaiting;
+                });
+    }
+
+    /** Neighbours that have rebooted cannot vote before they have met this replica. */
+    private CompletableFuture<Boolean> hasItsRows(Answer<?> neighbour) {
+        Holder holder = neighbour.from();
+        if (neighbour.voice().voting()
+                || !holder.admitted()
+                || holder.seat() == context.self().seat()) {
+            return CompletableFuture.completedFuture(neighbour.voice().voting());
+        }
+        return context.quorums()
+                .peers()
+                .call(
+                        holder,
+                        PeerCalls.SIGNS,
+                        Call.NOTHING,
+                        context.limits().callTimeout().plus(context.limits().probeEvery()))
+                .thenApply(signs -> !signs.body().isCertain() && !signs.body().wasEmpty())
+                .exceptionally(failure -> {
+                    PeriodicTask.reportIfBug(context.ports().events(), "", failure);
+                    return false;
+                });
     }
 }
