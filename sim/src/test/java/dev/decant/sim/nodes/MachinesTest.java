@@ -66,6 +66,43 @@ class MachinesTest {
                 .hasMessageContaining("two racks");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ping", "fills"})
+    void aDrainEndsInACutThatBeganWhileItsRingGotMoreGroups(String lastCall) {
+        StoreWorld both = new StoreWorld(1, "east", "west");
+        SimulatedStore nodes = both.world().nodes();
+        both.create("t", "hot", 2);
+        List<Long> old = nodes.groupsOf("hot");
+        CompletableFuture<Void> cut = new CompletableFuture<>();
+        nodes.network().intercept(call -> {
+            if (call.caller().site() == 0
+                    && call.address().startsWith("west-hot")
+                    && call.call().kind().name().equals(lastCall)
+                    && call.call()
+                            .head()
+                            .replica()
+                            .filter(it -> !old.contains(it.group()))
+                            .isPresent()
+                    && cut.complete(null)) {
+                nodes.cutOff(1, true, true);
+            }
+            return false;
+        });
+        NodeRef spare = nodes.addNode("east", "hot").self();
+        both.ask(role -> role.nodes().add(spare).thenCompose(role.nodes()::order));
+        both.world().await(cut);
+
+        both.ask(role -> role.nodes().drain("east-hot1").thenCompose(role.nodes()::order));
+        both.world().runFor(ofMinutes(1));
+
+        Standing standing = both.world()
+                .await(nodes.clientIn(0)
+                        .nodes()
+                        .standingOf(both.node("east-hot1").self()));
+        assertThat(standing.stage()).isEqualTo(Standing.Stage.DRAINED);
+        both.end();
+    }
+
     @Test
     void aDeadNodeIsReplacedUnaskedOnceItsTimeIsUp() {
         first.die();

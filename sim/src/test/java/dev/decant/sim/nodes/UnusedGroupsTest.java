@@ -12,8 +12,10 @@ import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A node of west dies just as a further group is founded on it. That group votes nowhere, so no table can use it. */
+/** A node of west dies just as a further group is founded on it. That group does not vote in west, so no table can use it. */
 class UnusedGroupsTest {
     private final StoreWorld store = new StoreWorld(1, "east", "west");
     private final World world = store.world();
@@ -31,18 +33,18 @@ class UnusedGroupsTest {
         world.runFor(ofSeconds(40));
     }
 
-    @Test
-    void theOtherNodesAreReadyAndFinishArriving() {
-        world.await(client.nodes().set(node.self(), Standing.FOUNDING.ordered(Standing.Stage.ARRIVING)));
-        assertThat(stage()).isEqualTo(Standing.Stage.ARRIVING);
+    @ParameterizedTest
+    @CsvSource({"east-hot1, 0", "west-hot1, 1"})
+    void theOtherNodesAreReadyAndFinishArriving(String name, int joining) {
+        SimulatedNode other = store.node(name);
+        world.await(client.nodes().set(other.self(), Standing.FOUNDING.ordered(Standing.Stage.ARRIVING)));
+        assertThat(stageOf(other)).isEqualTo(Standing.Stage.ARRIVING);
         world.runFor(ofSeconds(30));
 
-        assertThat(stage()).isEqualTo(Standing.Stage.SETTLED);
-        for (String name : List.of("east-hot1", "west-hot1")) {
-            NodeCalls.Report report = store.node(name).node().report();
-            assertThat(report.waitingFor()).isEmpty();
-            assertThat(report.replicas()).filteredOn(it -> !it.votes()).hasSize(1);
-        }
+        assertThat(stageOf(other)).isEqualTo(Standing.Stage.SETTLED);
+        NodeCalls.Report report = other.node().report();
+        assertThat(report.waitingFor()).isEmpty();
+        assertThat(report.replicas()).filteredOn(it -> !it.votes()).hasSize(joining);
     }
 
     @Test
@@ -56,7 +58,7 @@ class UnusedGroupsTest {
         assertThat(node.node().report().isReady()).isFalse();
     }
 
-    private Standing.Stage stage() {
-        return world.await(client.nodes().standingOf(node.self())).stage();
+    private Standing.Stage stageOf(SimulatedNode one) {
+        return world.await(client.nodes().standingOf(one.self())).stage();
     }
 }

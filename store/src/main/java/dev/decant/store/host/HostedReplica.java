@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** One of a node's replicas, and what the node tells it of the cluster. */
@@ -28,6 +29,7 @@ final class HostedReplica implements Roster {
     private final RollCall rollCall;
     private final BooleanSupplier hasSeenFounding;
     private final BooleanSupplier isRemoved;
+    private final Predicate<HostedReplica> isNewAndUnused;
     private final Replica replica;
     private Group group;
     private OptionalLong runToldToGoOn = OptionalLong.empty();
@@ -42,6 +44,7 @@ final class HostedReplica implements Roster {
             RollCall rollCall,
             BooleanSupplier hasSeenFounding,
             BooleanSupplier isRemoved,
+            Predicate<HostedReplica> isNewAndUnused,
             Function<Roster, Replica> make) {
         this.self = self;
         this.group = group;
@@ -50,6 +53,7 @@ final class HostedReplica implements Roster {
         this.rollCall = rollCall;
         this.hasSeenFounding = hasSeenFounding;
         this.isRemoved = isRemoved;
+        this.isNewAndUnused = isNewAndUnused;
         this.replica = make.apply(this);
     }
 
@@ -147,6 +151,11 @@ final class HostedReplica implements Roster {
     @Override
     public boolean isFirstRunEver() {
         return (hasSeenFounding.getAsBoolean() || store.charters().wasOutside()) && !replica.hasRunBefore();
+    }
+
+    @Override
+    public boolean isNewAndUnused() {
+        return isNewAndUnused.test(this);
     }
 
     @Override

@@ -179,10 +179,7 @@ public final class StoreNode implements Network.Service {
                                 .current()
                                 .filter(run -> !run.hasRoom())
                                 .isPresent(),
-                        firstListed
-                                        .filter(ids -> !ids.contains(it.getKey().group()))
-                                        .isPresent()
-                                && !it.getValue().replica().hasRunBefore()))
+                        isInFirstRun(it.getValue())))
                 .toList();
         String waitingFor = hosted.values().stream()
                 .filter(it -> !it.replica().isReplaced() && !unused.canDoWithout(it))
@@ -207,6 +204,11 @@ public final class StoreNode implements Network.Service {
                         .toList(),
                 plannedStop.isStopping(),
                 isRemoved);
+    }
+
+    private boolean isInFirstRun(HostedReplica one) {
+        return firstListed.filter(ids -> !ids.contains(one.self().id().group())).isPresent()
+                && !one.replica().hasRunBefore();
     }
 
     /** A catalog without a quorum may be waiting for the very neighbour that an operator starts once this node is ready. */
@@ -342,6 +344,7 @@ public final class StoreNode implements Network.Service {
                         rollCall,
                         () -> hasSeenFounding,
                         () -> isRemoved,
+                        it -> it.self().id().rank() == 0 && isInFirstRun(it) && unused.canDoWithout(it),
                         roster -> new Replica(new ReplicaContext(
                                 holder, ports, store.limits(), room, store.quorums(), roster, transfers, this::equip)));
                 hosted.put(holder.id(), added);

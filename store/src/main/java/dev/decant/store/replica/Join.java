@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a replica that may have forgotten something to get back all that it ever acknowledged.
@@ -295,8 +296,14 @@ final class Join {
                 core, links, follower, lacksCatalog() ? OtherSites.Need.FIRST_CATALOG : OtherSites.Need.TWO_VOTERS);
         return cover(voters)
                 .thenCompose(covered -> hearWitnesses())
-                .thenCompose(covered ->
-                        disksThatLostRows() >= 2 ? isInUse(voters.heard()) : CompletableFuture.completedFuture(false))
+                .thenCompose(covered -> {
+                    if (disksThatLostRows() < 2) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    CompletableFuture<Boolean> isInUse = isInUse(voters.heard());
+                    endIfNewAndUnused(isInUse, false);
+                    return isInUse;
+                })
                 .thenCompose(mayLack -> mayLack ? coverEveryReplica() : Async.done());
     }
 
@@ -386,10 +393,22 @@ final class Join {
     private CompletableFuture<Void> cover(OtherSites sites) {
         waitingFor = sites::waitingFor;
         CompletableFuture<Void> covered = sites.cover();
+        endIfNewAndUnused(covered, null);
         if (core.roster().group().seats() == Group.FULL_SEATS) {
             giveUpOnceNeighboursVote(covered);
         }
         return covered;
+    }
+
+    /** Such a replica has forgotten nothing. Until it votes, its node cannot be drained, and that must need no other site. */
+    private <T> void endIfNewAndUnused(CompletableFuture<T> ofOtherSites, @Nullable T instead) {
+        core.after(core.limits().probeEvery(), () -> {
+            if (core.roster().isNewAndUnused()) {
+                ofOtherSites.complete(instead);
+            } else if (!ofOtherSites.isDone()) {
+                endIfNewAndUnused(ofOtherSites, instead);
+            }
+        });
     }
 
     /** The next attempt then needs no other site. */

@@ -47,6 +47,11 @@ public interface Roster {
         return false;
     }
 
+    /** Whether the replica is an empty first holder, its group was made while its node ran, and no placement has been seen to offer that to tables. */
+    default boolean isNewAndUnused() {
+        return false;
+    }
+
     /** Whether that site's catalog shows that this site is being added, and has surely acknowledged nothing yet. */
     default CompletableFuture<Boolean> isSiteNewTo(String other) {
         return CompletableFuture.completedFuture(false);
