@@ -7,3 +7,5 @@
 **Cause,** by reading. Both sides keep the cluster's id, so the new nodes take them for one cluster. They copy from one side before they learn the other's fence. Whether the first side's orders can reach the second that way was not looked into.
 
 No fix was tried. A node would have to refuse a charter from beyond its first one's fences, and the refused side would have to give up its addition. `RivalAdditionsTest` is expected to fail.
+
+[3870](3870-a-new-site-learnt-both-sides-fences.md) and [3871](3871-adding-the-other-sides-site.md) have narrowed it, and say what harm is left.

@@ -84,13 +84,18 @@ public final class CharterSource {
                 Async.map(
                         access.seeds(),
                         seed -> peers.greet(seed, timeout)
-                                .thenApply(greeting -> first.complete(adopt(greeting.charter()
+                                .thenApply(greeting -> first.complete(adoptFromSeed(greeting.charter()
                                         .orElseThrow(() -> new Unavailable(
                                                 "node " + greeting.node().name()
                                                         + " belongs to no cluster: run decant init")))))),
                 (all, failure) -> first.completeExceptionally(
                         failure != null ? Async.cause(failure) : new Unavailable("the configuration names no node")));
         return first;
+    }
+
+    /** One that lacks this site counts no more for coming second. Its seed may have retired those who added the site. */
+    private Charter adoptFromSeed(Charter charter) {
+        return known.isPresent() && !charter.has(access.site()) ? known.get() : adopt(charter);
     }
 
     /** Takes a first charter, or the fences and successors of a later one. It refuses another cluster's. */

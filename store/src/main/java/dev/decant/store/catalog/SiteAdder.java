@@ -275,6 +275,12 @@ public record SiteAdder(StoreClient store) {
                             .isPresent()) {
                         throw refusal("node " + node.name() + " belongs to another cluster");
                     }
+                    String own = store.access().site();
+                    if (greeting.charter()
+                            .filter(it -> it.isFenced(own, is.site()))
+                            .isPresent()) {
+                        throw refusal("node " + node.name() + " belongs to sites that have retired " + own);
+                    }
                     return greeting;
                 });
     }
