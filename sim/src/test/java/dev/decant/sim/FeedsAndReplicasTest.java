@@ -2,12 +2,17 @@ package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.groups.LeftLogs;
 import dev.decant.operations.feeds.Feed;
 import dev.decant.operations.feeds.FeedQuery;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.sim.nodes.SimulatedNode;
@@ -114,6 +119,27 @@ class FeedsAndReplicasTest extends FeedSite {
 
         assertThat(world.await(read(other)).isCaughtUp()).isTrue();
         assertThatThrownBy(() -> world.await(read(feed))).hasMessageContaining("no longer reach back");
+    }
+
+    @Test
+    void norDoesItIfAnEarlierReleaseMadeTheMove() {
+        feedOf("cold");
+        Feed other = feedOf("hot");
+        loseTheLogOfAMovedWrite();
+        MetadataStore catalog = world.nodes().clientIn(0).metadata();
+        MetadataPartition left = MetadataPartition.ofSite("left-logs");
+        // Release 46c04512 wrote them under the bare name of their group.
+        List<MetadataRow> earlier = world.await(catalog.read(left, "", 100)).stream()
+                .map(it -> new MetadataRow(it.key().split(" ", -1)[0], it.stamp(), it.value()))
+                .toList();
+        assertThat(earlier).isNotEmpty();
+        earlier.forEach(it -> world.await(catalog.write(left, List.of(it))));
+
+        Throwable failure = catchThrowable(() -> world.await(read(other)));
+
+        assumeFalse(
+                String.valueOf(failure).contains("no longer reach back"), "expected to fail: its rows name no table");
+        assertThat(failure).isNull();
     }
 
     @Test

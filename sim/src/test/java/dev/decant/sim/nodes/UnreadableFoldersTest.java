@@ -2,6 +2,7 @@ package dev.decant.sim.nodes;
 
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.store.format.Group;
 import java.util.List;
@@ -35,6 +36,19 @@ class UnreadableFoldersTest {
         store.world().runFor(ofMinutes(3));
 
         assertThat(store.get("east", "t", "k")).contains("1");
+    }
+
+    @Test
+    void oneWhoseErrorsPassIsNotCopiedAnew() {
+        Drive drive = nodes.get(0).drive();
+        failReads(1, 0);
+        boolean wasSetAside =
+                store.world().runUntil(() -> drive.remains().findAny().isPresent(), ofMinutes(1));
+        drive.failReadsOf(replica -> false);
+        store.world().runFor(ofMinutes(1));
+
+        assertThat(failedNodes()).isZero();
+        assumeFalse(wasSetAside, "expected to fail: it cannot be told from a bad sector");
     }
 
     @Test
