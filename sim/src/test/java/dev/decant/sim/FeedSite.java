@@ -6,6 +6,7 @@ import dev.decant.mover.config.Limits;
 import dev.decant.operations.feeds.Feed;
 import dev.decant.operations.feeds.FeedPage;
 import dev.decant.operations.feeds.FeedQuery;
+import dev.decant.operations.role.MoverRole;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
@@ -25,13 +26,14 @@ import java.util.concurrent.CompletableFuture;
 abstract class FeedSite {
     final World world;
     final SimulatedProcess<ServerRole> server;
+    final SimulatedProcess<MoverRole> mover;
 
     FeedSite(World world) {
         this.world = world;
-        this.server = new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {}))
-                .ready()
-                .servers()
-                .get(0);
+        Deployment deployment =
+                new Deployment(world, new Deployment.Shape(1, 1, Duration.ofSeconds(10), new Limits() {})).ready();
+        this.server = deployment.servers().get(0);
+        this.mover = deployment.movers().get(0);
     }
 
     /** The keys that a dozen calls give, some of which may fail. */
@@ -58,11 +60,11 @@ abstract class FeedSite {
     }
 
     MoveStatus move(String table, String placement, boolean isHeld) {
-        MoveRequest request = new MoveRequest(
-                Optional.of(placement),
-                Optional.empty(),
-                new Order.Terms(Duration.ZERO, isHeld, 0, ""),
-                Optional.empty());
+        return move(table, placement, new Order.Terms(Duration.ZERO, isHeld, 0, ""));
+    }
+
+    MoveStatus move(String table, String placement, Order.Terms terms) {
+        MoveRequest request = new MoveRequest(Optional.of(placement), Optional.empty(), terms, Optional.empty());
         return world.await(server.ask(role -> role.moves().start(TableRef.named(table), request, "test")));
     }
 

@@ -15,6 +15,7 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
+import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.nodes.StoreWorld;
@@ -23,7 +24,9 @@ import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -153,11 +156,69 @@ class FeedsAndReplicasTest extends FeedSite {
                 .isEqualTo(LogVector.of(1, 5).raise(LogVector.of(2, 9)));
     }
 
+    @Test
+    void aMoverThatDiesBetweenItsTwoRecordsMakesBothAgain() {
+        Feed feed = feedOf("cold");
+        killTheMoverBefore("write:departures");
+        mover.restart();
+        world.runFor(Duration.ofMinutes(2));
+        loseTheColdRing();
+
+        assertThatThrownBy(() -> world.await(read(feed))).hasMessageContaining("no longer reach back");
+    }
+
+    @Test
+    void aLogThatIsLostInBetweenHidesNoChange() {
+        Feed feed = feedOf("cold");
+        killTheMoverBefore("write:departures");
+        loseTheColdRing();
+        mover.restart();
+        world.await(server.ask(role -> role.reopen("cold")));
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(consume(feed)).containsExactly("k");
+    }
+
+    @Test
+    void norDoOldDisksThatArePutBackInBetween() {
+        Feed feed = feedOf("cold");
+        Map<SimulatedNode, Drive.Copy> old = new LinkedHashMap<>();
+        world.nodes().nodesOf("cold", 0).forEach(it -> old.put(it, it.drive().copy()));
+        killTheMoverBefore("write:departures");
+        old.forEach(SimulatedNode::putBack);
+        old.keySet().forEach(SimulatedNode::restart);
+        mover.restart();
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(consume(feed)).containsExactly("k");
+    }
+
+    /** Amid the move of a table with one unread write. */
+    private void killTheMoverBefore(String write) {
+        put("cold", "k", 1);
+        world.runFor(Duration.ofSeconds(30));
+        world.nodes().network().intercept(call -> {
+            boolean isLost = call.call().names().anyMatch(it -> it.startsWith(write));
+            if (isLost) {
+                mover.machine().crash();
+            }
+            return isLost;
+        });
+        move("cold", "hot", false);
+        world.runFor(Duration.ofMinutes(1));
+        world.nodes().network().intercept(call -> false);
+        assertThat(mover.machine().isCrashed()).isTrue();
+    }
+
     private void loseTheLogOfAMovedWrite() {
         put("cold", "k", 1);
         world.runFor(Duration.ofSeconds(30));
         move("cold", "hot", false);
         world.runFor(Duration.ofMinutes(2));
+        loseTheColdRing();
+    }
+
+    private void loseTheColdRing() {
         List<SimulatedNode> left = world.nodes().nodesOf("cold", 0);
         left.forEach(SimulatedNode::empty);
         left.forEach(SimulatedNode::restart);

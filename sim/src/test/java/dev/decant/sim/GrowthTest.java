@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
 import dev.decant.operations.tables.MoveRequest;
+import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
@@ -92,14 +94,7 @@ class GrowthTest {
 
     @Test
     void aCancelledCollectionLeavesNoProofs() {
-        world.backend()
-                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
-                        .filter(refused -> call.steps().stream()
-                                .anyMatch(it -> it.order().collects() && it.step() == Step.MIRRORING)));
-        Order.Terms collecting = new Order.Terms(Duration.ZERO, false, 0, "", Optional.of(ofSeconds(1)));
-        MoveRequest request = new MoveRequest(Optional.of("cold"), Optional.empty(), collecting, Optional.empty());
-        var move =
-                world.await(deployment.servers().get(0).ask(role -> role.moves().start(TABLE, request, "test")));
+        MoveStatus move = collectionThatStaysAtCreated();
         MetadataPartition proofs =
                 MetadataPartition.inGroup("marked", move.from().id());
         world.runFor(ofSeconds(30));
@@ -110,6 +105,29 @@ class GrowthTest {
         world.runFor(ofMinutes(1));
         assertThat(world.await(world.nodes().clientIn(0).metadata().read(proofs, "", 10)))
                 .isEmpty();
+    }
+
+    @Test
+    void theCatalogForgetsTheMovesAfterACancelledCollection() {
+        MoveStatus move = collectionThatStaysAtCreated();
+        world.runFor(ofSeconds(30));
+        ask(role -> role.moves().cancel("t", move.order().moveId(), true, "test"));
+        moveOften();
+
+        assertThat(world.backend().visible(0, CatalogIndexes.OPEN_ORDERS)).isEmpty();
+        assumeTrue(
+                world.backend().factsOf("t", 0).orders().count() < TIMES,
+                "expected to fail: nothing is pruned above the order that keeps its reservations expired");
+    }
+
+    private MoveStatus collectionThatStaysAtCreated() {
+        world.backend()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(refused -> call.steps().stream()
+                                .anyMatch(it -> it.order().collects() && it.step() == Step.MIRRORING)));
+        Order.Terms collecting = new Order.Terms(Duration.ZERO, false, 0, "", Optional.of(ofSeconds(1)));
+        MoveRequest request = new MoveRequest(Optional.of("cold"), Optional.empty(), collecting, Optional.empty());
+        return world.await(deployment.servers().get(0).ask(role -> role.moves().start(TABLE, request, "test")));
     }
 
     @Test

@@ -21,7 +21,6 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
-import dev.decant.store.transfer.ErasureCalls;
 import dev.decant.store.transfer.MarkReader.Mark;
 import dev.decant.store.transfer.Sieve;
 import dev.decant.store.transfer.TransferCalls;
@@ -171,7 +170,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     /**
      * A fill does not log the rows that every site has. If they have all lost those since, another site may have filled its
-     * mirror without them. So they go back to the source, where they are logged.
+     * mirror without them, and a feed would miss them. So they go back to the source, where they are logged.
      */
     CompletableFuture<Void> carryBackWhatIsLost(Storage mirror, Storage source, BooleanSupplier wanted) {
         return forEachShard(
@@ -357,12 +356,6 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
         return keeper.map(it -> replicas.hostOf(it, holder.site()).thenApply(carry::into))
                 .orElse(CompletableFuture.completedFuture(carry))
                 .thenCompose(order -> replicas.errands().run(holder, TransferCalls.PURGE, order, wanted));
-    }
-
-    /** The replica first saves all of its documents in {@code doubted/}. */
-    CompletableFuture<Outcome> purgeStray(Holder holder, Shard shard, BooleanSupplier wanted) {
-        Carry carry = new Carry(shard, List.of(), false, WorkPriority.COMPACTION, 0).vouching(true);
-        return replicas.errands().run(holder, ErasureCalls.PURGE_STRAY, carry, wanted);
     }
 
     private static List<Shard> keepersOf(Shard shard, Storage keeper) {

@@ -293,8 +293,7 @@ public final class GroupSteps implements StepWork {
         Optional<Storage> source = incarnation.lastSwitchIn(settings.site());
         return task.order()
                 .target()
-                .filter(target -> source.filter(it -> !it.equals(target)).isPresent()
-                        && settings.sites().size() > 1)
+                .filter(target -> source.filter(it -> !it.equals(target)).isPresent())
                 .map(mirror -> isFilledHere(task, mirror)
                         .thenCompose(filled -> filled
                                 ? copies.carryBackWhatIsLost(mirror, source.orElseThrow(), task::isWanted)

@@ -98,6 +98,7 @@ public final class GroupTidier {
     private final Settings settings;
     private final Catalog catalog;
     private final Copies copies;
+    private final StrayCopies strays;
     private final LostShards lost;
     private final StoreClient store;
     private final Map<ReplicaId, Seen> seen = new HashMap<>();
@@ -113,6 +114,7 @@ public final class GroupTidier {
         this.settings = settings;
         this.catalog = catalog;
         this.copies = copies;
+        this.strays = new StrayCopies(ports, settings, catalog, copies);
         this.lost = lost;
         this.store = copies.replicas().store();
     }
@@ -347,7 +349,7 @@ public final class GroupTidier {
                 if (failure != null) {
                     PeriodicTask.reportIfBug(ports, id, failure);
                 } else if (Optional.empty().equals(owner) && held.state().isSealed()) {
-                    beginPurge(holder, held, () -> copies.purgeStray(holder, held.shard(), () -> true));
+                    beginPurge(holder, held, () -> strays.purge(holder, held.shard(), () -> true));
                 }
             });
         }
@@ -439,6 +441,8 @@ public final class GroupTidier {
             Async.whenEnded(purges.pass(call), (purged, failure) -> {
                 purging.remove(purge);
                 if (failure == null) {
+                    // A stray was left due, and inventories leave out what is purged.
+                    ports.loop().execute(() -> seenOf(holder).pending.remove(held.shard(), held));
                     ports.events()
                             .record(
                                     Event.STRAGGLERS_PURGED,

@@ -3,15 +3,21 @@ package dev.decant.mover.groups;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
+import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.Provenance;
 import dev.decant.store.format.Shard;
+import dev.decant.store.transfer.ErasureCalls;
+import dev.decant.store.transfer.TransferCalls.Carry;
+import dev.decant.store.transfer.TransferCalls.Outcome;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -66,8 +72,28 @@ record StrayCopies(Ports ports, Settings settings, Catalog catalog, Copies copie
                 .thenCompose(owner -> owner.isPresent()
                         ? Async.done()
                         : copies.replicas()
-                                .atEachAnswering(
-                                        settings.site(), shard, holder -> copies.purgeStray(holder, shard, wanted)));
+                                .atEachAnswering(settings.site(), shard, holder -> purge(holder, shard, wanted)));
+    }
+
+    /** The replica first saves all of its documents in {@code doubted/}. */
+    CompletableFuture<Outcome> purge(Holder holder, Shard shard, BooleanSupplier wanted) {
+        Carry carry = new Carry(shard, List.of(), false, WorkPriority.COMPACTION, 0).vouching(true);
+        return requireNoEarlierMover()
+                .thenCompose(none -> copies.replicas().errands().run(holder, ErasureCalls.PURGE_STRAY, carry, wanted));
+    }
+
+    /**
+     * Once a replica of its site has purged a stray, such a mover takes it for a copy of any table. It would hand the other
+     * replicas' rows to that table, or say that the stray is erased. A silent one counts too, as it may only be paused.
+     */
+    private CompletableFuture<Void> requireNoEarlierMover() {
+        return MetadataReads.all(
+                        ports, MoverMembership.PARTITION, settings.limits().partitionPageLines())
+                .thenAccept(runs -> {
+                    if (!runs.stream().allMatch(it -> it.key().endsWith(MoverMembership.KNOWS_STRAYS))) {
+                        throw new Unavailable("this site's movers of earlier releases to be replaced");
+                    }
+                });
     }
 
     /** A move that is paused here may have been begun by a retired site. */

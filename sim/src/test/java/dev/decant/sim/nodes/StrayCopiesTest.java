@@ -4,14 +4,19 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.mover.membership.MoverMembership;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.RecordCodec;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreClient;
@@ -20,6 +25,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -79,6 +85,38 @@ class StrayCopiesTest {
 
         expectSavedAndThenErased(shard);
         assertThat(statusOf(first).erased()).isTrue();
+    }
+
+    @Test
+    void itIsToldToPurgeThemOnlyUntilItHas() {
+        Shard shard = nameless(mirror);
+        store.node("east-cold3").kill();
+        collect();
+        store.node("east-cold3").recover();
+        store.world().runFor(ofMinutes(2));
+        assertThat(drives()).noneMatch(it -> hasRows(it, shard));
+
+        List<Event> later = new ArrayList<>();
+        store.world().listen((machine, event, subject, detail) -> later.add(event));
+        store.world().runFor(ofMinutes(2));
+
+        assertThat(later).doesNotContain(Event.STRAGGLERS_PURGED);
+    }
+
+    @Test
+    void noneIsPurgedBesideAMoverOfAnEarlierRelease() {
+        Shard shard = nameless(mirror);
+        MetadataStore catalog = store.world().nodes().clientIn(0).metadata();
+        String run = "earlier@0123456789abcdef";
+        byte[] noPasses = RecordCodec.out().list(List.of(), (out, none) -> {}).seal();
+        store.world().await(catalog.write(MoverMembership.PARTITION, List.of(new MetadataRow(run, 1, noPasses))));
+
+        MoveStatus move = collect();
+        assertThat(move.waitingFor().orElseThrow()).contains("movers of earlier releases");
+        assertThat(drives()).allMatch(it -> hasRows(it, shard));
+
+        store.world().await(catalog.erase(MoverMembership.PARTITION, run, run, 1));
+        expectSavedAndThenErased(shard);
     }
 
     @Test
