@@ -98,6 +98,11 @@ public final class PatientCalls {
         return answer;
     }
 
+    /** For a caller whose answer was slow, though not overdue. */
+    public void measureLagTo(Holder far) {
+        probe(far.node());
+    }
+
     /** How much longer than its timeout a call to that replica now waits. */
     public Duration slackFor(Holder to) {
         return slackFor(to.node());

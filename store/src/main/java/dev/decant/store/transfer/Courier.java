@@ -3,7 +3,6 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.format.Holder;
 import dev.decant.store.quorum.PatientCalls;
 import java.time.Duration;
@@ -79,32 +78,47 @@ final class Courier {
 
     private CompletableFuture<TransferCalls.Outcome> ship(Holder to, Turn turn) {
         List<Integer> all = IntStream.range(0, parts.size()).boxed().toList();
-        return (to.site().equals(bench.site())
-                        ? Async.forEach(
-                                all,
-                                nearPartsAtOnce(),
-                                index -> restBefore(parts.get(index), turn).thenCompose(rested -> send(to, index)))
-                        : sendFar(to, all, turn))
-                .thenCompose(sent -> bench.errands().run(to, TransferCalls.LOAD, load, wanted));
+        return (to.site().equals(bench.site()) ? sendNear(to, all, turn) : sendFar(to, all, turn))
+                .thenCompose(first -> bench.errands().await(to, first, wanted));
     }
 
-    private CompletableFuture<Void> sendFar(Holder to, List<Integer> all, Turn turn) {
-        FarWindow window = deliveries.windowTo(to);
-        ConcurrencyLimiter gate = new ConcurrencyLimiter(window::width);
-        boolean[] hasFailed = {false};
+    private CompletableFuture<TransferCalls.Outcome> sendNear(Holder to, List<Integer> all, Turn turn) {
+        return Async.forEach(all, nearPartsAtOnce(), index -> restAndSend(to, index, turn))
+                .thenCompose(sent -> beginLoad(to));
+    }
+
+    /** The load goes through the window too, as it has all the rows of a small piece. */
+    private CompletableFuture<TransferCalls.Outcome> sendFar(Holder to, List<Integer> all, Turn turn) {
+        FarWindow window = deliveries.windowTo(to, bench.quorums().patient());
+        long piece = window.nextPiece();
+        long loadBytes = load.unlogged().length
+                + load.logged().stream().mapToLong(Pages::weightOf).sum();
+        CompletableFuture<Void> refusal = new CompletableFuture<>();
         return Async.forEach(
-                all,
-                FarWindow.WIDEST,
-                index -> gate.pass(() -> hasFailed[0]
-                        ? Async.done()
-                        : restBefore(parts.get(index), turn)
-                                .thenCompose(rested -> sendWithin(window, to, index))
-                                .whenComplete((sent, failure) -> hasFailed[0] |= failure != null)));
+                        all,
+                        FarWindow.PARTS_OF_A_PIECE,
+                        index -> window.pass(
+                                piece,
+                                to,
+                                parts.get(index).length,
+                                () -> refusal.isDone()
+                                        ? refusal
+                                        : restAndSend(to, index, turn).whenComplete((sent, failure) -> {
+                                            if (failure != null) {
+                                                refusal.completeExceptionally(failure);
+                                            }
+                                        })))
+                .thenCompose(sent -> window.pass(piece, to, loadBytes, () -> beginLoad(to)));
     }
 
-    private CompletableFuture<Void> sendWithin(FarWindow window, Holder to, int index) {
-        long due = loop.nanos() + bench.quorums().patient().slackFor(to).toNanos();
-        return send(to, index).thenRun(() -> window.answered(Duration.ofNanos(loop.nanos() - due), partTimeout()));
+    private CompletableFuture<TransferCalls.Outcome> beginLoad(Holder to) {
+        return bench.errands().begin(to, TransferCalls.LOAD, load);
+    }
+
+    private CompletableFuture<Void> restAndSend(Holder to, int index, Turn turn) {
+        return restBefore(parts.get(index), turn)
+                .thenCompose(rested -> send(to, index))
+                .thenAccept(sent -> {});
     }
 
     private CompletableFuture<?> send(Holder to, int index) {
@@ -112,11 +126,7 @@ final class Courier {
         long id = load.ahead().map(TransferCalls.Manifest::shipment).orElse(0L);
         TransferCalls.Part part = new TransferCalls.Part(
                 id, index, parts.get(index), calls.slackFor(to).toMillis());
-        return calls.call(to, TransferCalls.PART, part, partTimeout());
-    }
-
-    private Duration partTimeout() {
-        return bench.limits().callTimeout().multipliedBy(3);
+        return calls.call(to, TransferCalls.PART, part, Errands.bulkTimeout(bench.limits()));
     }
 
     /** Clients' calls queue behind the parts that are on their way. A node with cores to spare has few clients, or a quick network. */

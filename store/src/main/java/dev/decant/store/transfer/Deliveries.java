@@ -8,6 +8,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
 import dev.decant.store.format.Holder;
 import dev.decant.store.port.StoreLimits;
+import dev.decant.store.quorum.PatientCalls;
 import dev.decant.store.transfer.TransferCalls.Receivers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ final class Deliveries {
 
     private final ProtocolLoop loop;
     private final Duration grace;
-    private final int piecesAtOnce;
+    private final StoreLimits limits;
 
     /** For each priority, so that work which is held does not stand before work which is not. */
     private final Map<Optional<WorkPriority>, ConcurrencyLimiter> room = new HashMap<>();
@@ -50,17 +51,17 @@ final class Deliveries {
 
     Deliveries(ProtocolLoop loop, StoreLimits limits) {
         this.loop = loop;
-        this.piecesAtOnce = limits.piecesAtOnce();
+        this.limits = limits;
         this.grace = limits.callTimeout();
     }
 
     <T> CompletableFuture<T> withRoom(Optional<WorkPriority> pace, Supplier<CompletableFuture<T>> piece) {
-        return room.computeIfAbsent(pace, first -> new ConcurrencyLimiter(() -> piecesAtOnce))
+        return room.computeIfAbsent(pace, first -> new ConcurrencyLimiter(limits::piecesAtOnce))
                 .pass(piece);
     }
 
-    FarWindow windowTo(Holder far) {
-        return windows.computeIfAbsent(far.node().name(), first -> new FarWindow());
+    FarWindow windowTo(Holder far, PatientCalls calls) {
+        return windows.computeIfAbsent(far.node().name(), first -> new FarWindow(loop, calls, limits));
     }
 
     /** How long a part has to wait. Sockets are served by the loops, so a piece in one burst would take a small machine from its clients. */

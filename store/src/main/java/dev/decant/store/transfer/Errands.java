@@ -2,6 +2,7 @@ package dev.decant.store.transfer;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.format.Holder;
 import dev.decant.store.port.Network;
@@ -9,6 +10,7 @@ import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.PatientCalls;
 import dev.decant.store.transfer.TransferCalls.Await;
 import dev.decant.store.transfer.TransferCalls.Outcome;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -20,12 +22,21 @@ import java.util.function.BooleanSupplier;
 public record Errands(PatientCalls calls, StoreLimits limits) {
     public <Q extends Record> CompletableFuture<Outcome> run(
             Holder at, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
-        Outcome[] last = {Outcome.DONE};
-        // A piece may queue behind others on its way.
+        return begin(at, call, request).thenCompose(first -> await(at, first, wanted));
+    }
+
+    <Q extends Record> CompletableFuture<Outcome> begin(Holder at, Call<Q, Outcome> call, Q request) {
         return calls.call(
-                        at, call, request, limits.callTimeout().multipliedBy(call.lane() == Network.Lane.BULK ? 3 : 1))
-                .thenAccept(answer -> last[0] = answer.body())
-                .thenCompose(begun -> Async.repeatWhile(() -> last[0].ticket() != 0, () -> {
+                        at,
+                        call,
+                        request,
+                        call.lane() == Network.Lane.BULK ? bulkTimeout(limits) : limits.callTimeout())
+                .thenApply(Answer::body);
+    }
+
+    CompletableFuture<Outcome> await(Holder at, Outcome first, BooleanSupplier wanted) {
+        Outcome[] last = {first};
+        return Async.repeatWhile(() -> last[0].ticket() != 0, () -> {
                     requireWanted(wanted);
                     return calls.call(
                                     at,
@@ -34,8 +45,13 @@ public record Errands(PatientCalls calls, StoreLimits limits) {
                                             last[0].ticket(), calls.slackFor(at).toMillis()),
                                     limits.callTimeout())
                             .thenAccept(answer -> last[0] = answer.body());
-                }))
+                })
                 .thenApply(ended -> last[0]);
+    }
+
+    /** A piece may queue behind others on its way. */
+    static Duration bulkTimeout(StoreLimits limits) {
+        return limits.callTimeout().multipliedBy(3);
     }
 
     public static void requireWanted(BooleanSupplier wanted) {
