@@ -103,6 +103,11 @@ public final class PlacementRegistry {
         return lastLook;
     }
 
+    /** Before a name is refused: it may have been added while this process could not look. */
+    public CompletableFuture<Void> lookFor(Optional<String> given) {
+        return loaded && given.filter(it -> resolve(it).isEmpty()).isPresent() ? lookAgain() : Async.done();
+    }
+
     /** By a read that begins after this call. Every site is asked before a yes, as it may just have been added again. */
     public CompletableFuture<Boolean> isClosedNow(String name) {
         return lookAgain()

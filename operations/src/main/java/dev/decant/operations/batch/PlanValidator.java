@@ -32,7 +32,13 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
                         plan.moves(),
                         settings.limits().tablesMeasuredAtOnce(),
                         move -> catalog.load(move.table().name())
-                                .thenCompose(facts -> review.check(move, facts, placements, sizer)))
+                                .thenCompose(facts -> placements
+                                        .lookFor(move.placement()
+                                                .or(() -> move.table()
+                                                        .in(facts)
+                                                        .flatMap(TableIncarnation::primary)
+                                                        .map(Storage::placement)))
+                                        .thenCompose(looked -> review.check(move, facts, placements, sizer))))
                 .thenCompose(checked -> sizer.space())
                 .thenApply(review::fitInto);
     }

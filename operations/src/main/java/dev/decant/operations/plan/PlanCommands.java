@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -65,6 +66,10 @@ public record PlanCommands(
      * asks every site too: once it is closed, movers turn away an order that another site has already answered.
      */
     public CompletableFuture<Placement> remove(String name) {
+        return placements.lookFor(Optional.of(name)).thenCompose(looked -> removeAsKnown(name));
+    }
+
+    private CompletableFuture<Placement> removeAsKnown(String name) {
         List<Placement> meant = placements.all().stream()
                 .filter(it -> it.isCalled(name))
                 .sorted(Comparator.comparing(Placement::closed))

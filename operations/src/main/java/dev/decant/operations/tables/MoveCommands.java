@@ -81,7 +81,11 @@ public final class MoveCommands {
                             ? describe(facts, same.get(), detailed)
                             : answers.inReach(table.name(), answerKey)
                                     .thenCompose(earlier -> requireUnusedBefore(facts, table, request)
-                                            .thenCompose(unused -> answers.unlessRefused(
+                                            .thenCompose(unused -> commandQueue.lookForPlacement(request.placement()
+                                                    .or(() -> table.in(facts)
+                                                            .flatMap(TableIncarnation::primary)
+                                                            .map(Storage::placement))))
+                                            .thenCompose(looked -> answers.unlessRefused(
                                                     facts,
                                                     answerKey,
                                                     earlier,

@@ -211,6 +211,10 @@ public final class TableCommandQueue {
         return new Order.Origin(settings.site(), by, loop.wallMicros(), idempotencyKey);
     }
 
+    CompletableFuture<Void> lookForPlacement(Optional<String> placement) {
+        return settings.placements().lookFor(placement);
+    }
+
     /** The full name of an open placement. */
     String resolve(String placement) {
         PlacementRegistry placements = settings.placements();

@@ -75,7 +75,9 @@ public final class TableCommands {
                             facts, key, order -> request.isMetBy(order.target().orElseThrow()))
                     .thenCompose(earlier -> earlier.isPresent()
                             ? repeated(facts, earlier.get())
-                            : createOnce(facts, request, commandQueue.origin(by, key)));
+                            : commandQueue
+                                    .lookForPlacement(Optional.of(request.placement()))
+                                    .thenCompose(looked -> createOnce(facts, request, commandQueue.origin(by, key))));
         });
     }
 
