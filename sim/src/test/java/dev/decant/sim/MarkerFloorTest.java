@@ -13,6 +13,7 @@ import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
+import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
@@ -85,6 +86,26 @@ class MarkerFloorTest {
         world.runFor(Duration.ofSeconds(30));
         assertThat(keysAfter(ask(role -> role.moves().status("t", collection.id()))))
                 .doesNotContain(OLD);
+    }
+
+    @Test
+    void aRetainedCopyOfAnExpiredDocumentSpoilsNoCollection() {
+        MoveRequest held = new MoveRequest(
+                Optional.empty(), Optional.of(2), new Order.Terms(Duration.ofDays(1), true, 0, ""), Optional.empty());
+        String earlier = ask(role -> role.moves().start(TABLE, held, "test")).id();
+        world.runFor(Duration.ofSeconds(30));
+        Amendments.Deadline deadline = ask(role -> role.counts().after(Duration.ofSeconds(30)));
+        Documents.Reservation put = ask(role -> role.documents().reserve(TABLE, OLD, 0));
+        ask(role -> role.documents().put(put, DOCUMENT, deadline, () -> true));
+        ask(role -> role.moves().promote("t", earlier));
+        world.runFor(Duration.ofMinutes(2));
+        move(4, Optional.empty());
+
+        String collection = move(4, Optional.of(AGE)).id();
+        ask(role -> role.moves().expire("t", earlier));
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(keysAfter(ask(role -> role.moves().status("t", collection)))).containsExactly(KEPT);
     }
 
     @Test

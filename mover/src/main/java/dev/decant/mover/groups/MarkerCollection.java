@@ -91,7 +91,8 @@ final class MarkerCollection {
                                             task,
                                             incarnation,
                                             source.stream().toList(),
-                                            takeBaseline(task, board, source))
+                                            carryAhead(task, incarnation, usable, source)
+                                                    .thenCompose(carried -> takeBaseline(task, board, source)))
                                     : Async.done())
                             .thenCompose(taken -> Erasures.list(ports.metadata(), job))
                             .thenCompose(listed -> awaitOtherSites(task, board))
@@ -160,6 +161,21 @@ final class MarkerCollection {
             return board.shortOf(Stage.BASELINE, List.of(settings.site()));
         }
         return board.has(Stage.FILLING) ? List.of() : board.shortOf(Stage.BASELINE, settings.sites());
+    }
+
+    /**
+     * The source may log a marker again when it meets an older copy's document. If only the hearing brought that, the marker would lie
+     * beyond the baseline and be kept. Nothing else rests on this, so it may fail.
+     */
+    private CompletableFuture<Void> carryAhead(
+            MoveTask task, TableIncarnation incarnation, List<Storage> usable, Optional<Storage> source) {
+        return Async.forEach(
+                usable.stream()
+                        .filter(it -> source.isPresent() && !it.equals(source.get()))
+                        .toList(),
+                1,
+                older -> Async.bestEffort(copies.carryFromOldCopy(
+                        task.table(), incarnation, older, source.orElseThrow(), settings.site())));
     }
 
     /** The look comes after the taking. A mover may have stalled, and a fill have read a document that this baseline has deleted. */
