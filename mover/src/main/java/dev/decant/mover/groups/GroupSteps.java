@@ -18,6 +18,7 @@ import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import dev.decant.store.quorum.GroupLogs;
 import dev.decant.store.transfer.Barriers;
@@ -251,8 +252,15 @@ public final class GroupSteps implements StepWork {
                 left,
                 1,
                 source -> copies.replicas()
-                        .isHere(source)
-                        .thenCompose(isHere -> isHere ? recordLeftLogs(task, source) : recordDeparture(task, source)));
+                        .group(Shard.of(source, 0).group())
+                        .thenCompose(group ->
+                                hasLastingHost(group) ? recordLeftLogs(task, source) : recordDeparture(task, source)));
+    }
+
+    /** Whether no other site can take over. That one might lack some entries, though nothing is lost. */
+    private boolean hasLastingHost(Group group) {
+        return group.isIn(settings.site())
+                || settings.sites().stream().filter(group::isIn).count() == 1;
     }
 
     /** Only what two replicas have, or one lost disk would expire feeds. */

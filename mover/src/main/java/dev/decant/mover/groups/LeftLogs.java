@@ -16,8 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
 /**
- * How far a quorum of each of the site's own groups had logged when a table last left it. A fill logs none of that again. So if the group
- * has less one day, and a feed has not read that far, it may have missed changes that still exist. {@link Departures} says of which tables.
+ * How far a quorum of a group had logged when a table last left it, in this site or in its only host. A fill logs none of that again.
+ * So if the group has less one day, and a feed has not read that far, it may have missed changes that still exist.
+ * {@link Departures} says of which tables.
  */
 public record LeftLogs(MetadataStore metadata, int pageLines) {
     private static final MetadataPartition LEFT = MetadataPartition.ofSite("left-logs");

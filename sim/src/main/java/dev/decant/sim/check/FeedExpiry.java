@@ -29,7 +29,7 @@ final class FeedExpiry {
     /** When one of the feed's tables last left other sites' groups. */
     private long departedAt = -1;
 
-    /** The same for each of the site's own groups. */
+    /** The same for each group. */
     private final Map<String, Long> leftAt = new HashMap<>();
 
     private final Set<String> brokenGroups = new HashSet<>();
@@ -48,15 +48,14 @@ final class FeedExpiry {
                 String group = partition.substring(DEPARTURES.length());
                 if (world.nodes().guests().isGuest(HexFormat.fromHexDigitsToLong(group), site)) {
                     departedAt = world.timeline().now();
-                } else {
-                    leftAt.put(group, world.timeline().now());
                 }
+                leftAt.put(group, world.timeline().now());
             }
         });
         world.nodes().trios().listen(new Trios.Listener() {
             @Override
             public void isBeyondTheLimit(Trio trio) {
-                if (trio.site() == site) {
+                if (world.nodes().guests().usersOf(trio).contains(site)) {
                     brokenGroups.add(Group.nameOf(trio.group()));
                 }
             }
