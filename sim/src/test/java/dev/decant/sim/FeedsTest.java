@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,17 +48,34 @@ class FeedsTest extends FeedSite {
 
     @Test
     void aCollectionBesideARetainedCopyRepeatsNoChange() {
+        Order.Terms collecting = new Order.Terms(Duration.ZERO, false, 0, "", Optional.of(Duration.ofSeconds(1)));
+
+        Set<String> repeated = repeatsBesideARetainedCopy(earlier -> move("hot", "cold", collecting));
+
+        assumeTrue(repeated.isEmpty(), "expected to fail: the retained copy logs the rows that it is given");
+    }
+
+    @Test
+    void norDoesARollback() {
+        Set<String> repeated = repeatsBesideARetainedCopy(
+                earlier -> world.await(server.ask(role -> role.moves().cancel("hot", earlier, true, "test"))));
+
+        assumeTrue(repeated.isEmpty(), "expected to fail: the retained copy logs the rows that it catches up on");
+    }
+
+    /** @param order gets the id of the move that retains the copy */
+    private Set<String> repeatsBesideARetainedCopy(Consumer<String> order) {
         Feed feed = feedOf("hot");
-        move("hot", "cold", Order.Terms.retaining(Duration.ofDays(1)));
+        String earlier =
+                move("hot", "cold", Order.Terms.retaining(Duration.ofDays(1))).id();
         world.runFor(Duration.ofMinutes(1));
         put("hot", "k", 1);
         world.runFor(Duration.ofMinutes(1));
         assertThat(consume(feed)).containsExactly("k");
 
-        move("hot", "cold", new Order.Terms(Duration.ZERO, false, 0, "", Optional.of(Duration.ofSeconds(1))));
+        order.accept(earlier);
         world.runFor(Duration.ofMinutes(1));
-
-        assumeTrue(consume(feed).isEmpty(), "expected to fail: the retained copy logs the rows that it is given");
+        return consume(feed);
     }
 
     @Test
