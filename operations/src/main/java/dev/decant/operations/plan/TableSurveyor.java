@@ -243,7 +243,7 @@ public final class TableSurveyor {
 
     /** A table with no use on record has been idle since its oldest known order. */
     private List<TableSurvey.Table> measured(List<Unmeasured> tables, long[] bytes, TableUsage.Readings readings) {
-        long now = ports.loop().wallMicros();
+        long now = usage.micros();
         return IntStream.range(0, bytes.length)
                 .mapToObj(i -> {
                     Unmeasured it = tables.get(i);

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * Which tables clients use, and with which tokens. A request costs one counter. Each period a server publishes its
@@ -27,6 +28,7 @@ public final class TableUsage {
 
     private final Ports ports;
     private final Limits limits;
+    private final LongSupplier clock;
     private final RateBoard tables;
     private final RateBoard tokens;
     private final PeriodicTask publishing;
@@ -34,7 +36,9 @@ public final class TableUsage {
     /** The table that has waited longest comes first. */
     private final Map<String, Long> unpublished = new LinkedHashMap<>();
 
-    public TableUsage(Ports ports, Limits limits, String server) {
+    /** @param clock the site's time in microseconds, which no single wrong clock moves */
+    public TableUsage(Ports ports, Limits limits, String server, LongSupplier clock) {
+        this.clock = clock;
         this.ports = ports;
         this.limits = limits;
         this.tables = new RateBoard(ports, limits, "table-rates", server);
@@ -59,8 +63,12 @@ public final class TableUsage {
         return tokens;
     }
 
+    long micros() {
+        return clock.getAsLong();
+    }
+
     private CompletableFuture<Void> publish() {
-        long now = ports.loop().wallMicros();
+        long now = micros();
         tables.names().forEach(table -> unpublished.put(table, now));
         return CompletableFuture.allOf(tables.publish(), tokens.publish(), publishLastUses());
     }

@@ -88,7 +88,7 @@ public final class ServerRole {
         catalogAccess.catalog().onLoad(rivals::notice);
         // The fact might be a promotion, so the view from before it must not be served.
         catalogAccess.catalog().onUnreadable(cache::markStale);
-        usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name());
+        usage = new TableUsage(ports, limits, settings.site() + "/" + settings.name(), client::micros);
         lease = new ServerLease(ports, settings, run, cache);
         documents = new Documents(
                 ports,

@@ -561,6 +561,27 @@ class BatchTest {
     }
 
     @Test
+    void aServersWrongClockMakesNoTableIdleAndKeepsNoneBusy() {
+        start(1);
+        world.runFor(Duration.ofMinutes(2));
+        Duration ahead = Duration.ofDays(40);
+        deployment.serversOf(EAST).forEach(it -> it.machine().clocks().stepWall(ahead.toNanos()));
+        world.runFor(Duration.ofSeconds(10));
+        ask(EAST, server -> server.documents().get(TableRef.named("t3"), Key.of("0")));
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(propose(adviser -> adviser.archive(Duration.ofDays(30), Optional.empty()))
+                        .moves())
+                .isEmpty();
+
+        deployment.serversOf(EAST).forEach(it -> it.machine().clocks().stepWall(-ahead.toNanos()));
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(propose(adviser -> adviser.archive(Duration.ofMinutes(1), Optional.empty()))
+                        .moves())
+                .hasSize(TABLES);
+    }
+
+    @Test
     void archivesWhatNoSiteUsesThenDrainsAndRemovesThePlacement() {
         start(1);
         world.runFor(Duration.ofMinutes(2));
