@@ -975,3 +975,21 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3706](3706-an-outage-of-the-catalog-paged-nobody.md) An outage of the catalog paged nobody.
 - [3707](3707-a-bad-sector-after-a-loss-of-power.md) A bad sector after a loss of power kept a group down.
 - [3708](3708-two-checks-of-the-simulator-and-the-last-runs.md) Two checks of the simulator, and the last runs.
+- [3800](3800-the-last-checks-called-a-site-without-a-catalog.md) The last checks called a site that had no catalog yet.
+- [3801](3801-the-last-copy-was-set-aside-beside-empty-disks.md) An unreadable last copy was set aside beside empty disks.
+- [3802](3802-one-doubt-excused-every-later-one.md) One doubted row excused every later one.
+- [3803](3803-a-returning-process-refused-a-new-placement.md) A returning process refused a new placement.
+- [3804](3804-a-wrong-clock-archived-busy-tables.md) A wrong clock archived busy tables.
+- [3820](3820-a-drain-in-a-cut-waited-for-a-new-group.md) A drain in a cut waited for a new group.
+- [3840](3840-a-fill-kept-what-a-feed-never-got.md) A fill kept what a feed never got.
+- [3841](3841-an-earlier-mover-and-a-purged-stray.md) An earlier mover took a purged stray for a table's copy.
+- [3842](3842-a-stray-was-purged-again-and-again.md) A stray was purged again and again.
+- [3843](3843-two-costs-that-stay-and-two-leads.md) Two costs that stay, and two leads.
+- [3844](3844-a-retained-copy-spoiled-a-collection.md) A retained copy spoiled a collection.
+- [3845](3845-a-collection-floods-a-feed.md) A collection floods a feed.
+- [3860](3860-pieces-crowded-a-thin-link.md) Pieces crowded each other off a thin link.
+- [3870](3870-a-new-site-learnt-both-sides-fences.md) A new site learnt both sides' fences.
+- [3871](3871-adding-the-other-sides-site.md) Adding the other side's site stopped a cluster.
+- [3872](3872-tests-for-six-open-bugs.md) Tests for six open bugs.
+- [3890](3890-a-guests-feed-passed-over-a-lost-log.md) A guest's feed passed over a lost log.
+- [3891](3891-a-rollback-floods-a-feed.md) A rollback floods a feed.
