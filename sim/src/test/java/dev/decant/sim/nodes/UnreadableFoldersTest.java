@@ -90,6 +90,15 @@ class UnreadableFoldersTest {
     }
 
     @Test
+    void twoAreRebuiltFromARebootedThird() {
+        nodes.forEach(SimulatedNode::cutPower);
+        nodes.get(2).restart();
+        failReads(2, 18);
+
+        assertThat(store.get("east", "t", "k")).contains("1");
+    }
+
+    @Test
     void theLastCopyStaysBesideTwoEmptyDisks() {
         nodes.forEach(SimulatedNode::kill);
         nodes.subList(1, 3).forEach(SimulatedNode::empty);
