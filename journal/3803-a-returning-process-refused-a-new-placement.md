@@ -6,6 +6,8 @@
 
 **Fix.** A creation, a move, a plan's check and a placement's removal look again before they refuse a name.
 
+A second outside test found a hole: a name that had gone to another ring meanwhile was still refused for good. That call now gets `503`, and its repeat finds the new placement.
+
 **Cost.** One read of the catalog for such a refusal, which callers share.
 
-**Test.** The story `a-server-returns-after-a-placement-was-added`, whose three calls were refused before.
+**Test.** The story `a-server-returns-after-a-placement-was-added`, whose calls were refused before.

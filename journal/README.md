@@ -993,3 +993,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3872](3872-tests-for-six-open-bugs.md) Tests for six open bugs.
 - [3890](3890-a-guests-feed-passed-over-a-lost-log.md) A guest's feed passed over a lost log.
 - [3891](3891-a-rollback-floods-a-feed.md) A rollback floods a feed.
+- [3805](3805-a-guests-move-stalled-under-a-lag.md) A guest's move stalled under a lag.

@@ -16,6 +16,7 @@ import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.move.FirstPromotion;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.support.Async;
 import java.util.HashMap;
 import java.util.List;
@@ -127,8 +128,15 @@ public final class TableCommandQueue {
     private CompletableFuture<Void> requireOpen(Order order) {
         return order.target()
                 .filter(order.rank()::made)
-                .map(made -> settings.placements().lookAgain().thenRun(() -> resolve(made.placement())))
+                .map(made -> settings.placements().lookAgain().thenRun(() -> requireStillMeant(made.placement())))
                 .orElse(Async.done());
+    }
+
+    /** If its name has gone to another ring, a repeat will find that one. A refusal would be final. */
+    private void requireStillMeant(String placement) {
+        if (!resolve(PlacementName.shorten(placement)).equals(placement)) {
+            throw new Unavailable("placement " + placement + " has just been replaced: try again");
+        }
     }
 
     CompletableFuture<TableFacts> record(TableFacts facts, List<Fact> more) {

@@ -161,7 +161,7 @@ public final class GroupLogs {
             Search<A> search = new Search<>(
                     group,
                     holders,
-                    holder -> quorums.peers().call(holder, call, request, limits.callTimeout()),
+                    holder -> quorums.patient().call(holder, call, request, limits.callTimeout()),
                     willDo);
             search.askNext();
             return search.found;
