@@ -9,3 +9,5 @@
 **Cost,** not measured. One more late carry from each replica of such a copy. One that is away for it and back for the hearing can still keep a marker, as can a copy that has expired and is not purged.
 
 **Test.** `MarkerFloorTest.aRetainedCopyOfAnExpiredDocumentSpoilsNoCollection`, which failed before. The outside test now erased all 6, in one run.
+
+**Still open.** A second outside test ordered the collection within 0.2 s of that copy's expiry, and 15 of 16 ended as `neverErased`. `MarkerFloorTest.norDoesOneThatHasJustBeenExpired` is expected to fail. No fix was tried.

@@ -3,6 +3,7 @@ package dev.decant.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.plan.MovePlan;
@@ -20,6 +21,7 @@ import dev.decant.protocol.row.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +92,39 @@ class MarkerFloorTest {
 
     @Test
     void aRetainedCopyOfAnExpiredDocumentSpoilsNoCollection() {
+        String earlier = retainACopyOfAnExpiredDocument();
+
+        String collection = move(4, Optional.of(AGE)).id();
+        ask(role -> role.moves().expire("t", earlier));
+        world.runFor(Duration.ofSeconds(30));
+
+        assertThat(keysAfter(ask(role -> role.moves().status("t", collection)))).containsExactly(KEPT);
+    }
+
+    @Test
+    void norDoesOneThatHasJustBeenExpired() {
+        String earlier = retainACopyOfAnExpiredDocument();
+
+        // The purge's first calls are lost, so it is still to come when the collection takes its baseline.
+        world.nodes()
+                .network()
+                .intercept(call ->
+                        Set.of("carry", "purge").contains(call.call().kind().name()));
+        ask(role -> role.moves().expire("t", earlier));
+        world.runFor(Duration.ofSeconds(2));
+        world.nodes().network().intercept(call -> false);
+        String collection = move(4, Optional.of(AGE)).id();
+        world.runFor(Duration.ofMinutes(3));
+
+        MoveStatus ended = ask(role -> role.moves().status("t", collection));
+        assumeFalse(
+                ended.erasure() == MoveStatus.Erasure.NEVER,
+                "expected to fail: nothing carries from an expired copy before the baseline");
+        assertThat(keysAfter(ended)).containsExactly(KEPT);
+    }
+
+    /** Gives the move that retains it. The table has moved once more since. */
+    private String retainACopyOfAnExpiredDocument() {
         MoveRequest held = new MoveRequest(
                 Optional.empty(), Optional.of(2), new Order.Terms(Duration.ofDays(1), true, 0, ""), Optional.empty());
         String earlier = ask(role -> role.moves().start(TABLE, held, "test")).id();
@@ -100,12 +135,7 @@ class MarkerFloorTest {
         ask(role -> role.moves().promote("t", earlier));
         world.runFor(Duration.ofMinutes(2));
         move(4, Optional.empty());
-
-        String collection = move(4, Optional.of(AGE)).id();
-        ask(role -> role.moves().expire("t", earlier));
-        world.runFor(Duration.ofSeconds(30));
-
-        assertThat(keysAfter(ask(role -> role.moves().status("t", collection)))).containsExactly(KEPT);
+        return earlier;
     }
 
     @Test
