@@ -994,3 +994,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3890](3890-a-guests-feed-passed-over-a-lost-log.md) A guest's feed passed over a lost log.
 - [3891](3891-a-rollback-floods-a-feed.md) A rollback floods a feed.
 - [3805](3805-a-guests-move-stalled-under-a-lag.md) A guest's move stalled under a lag.
+- [3806](3806-costs-runs-and-leads-of-0-6-0.md) Costs, runs and leads of 0.6.0.
