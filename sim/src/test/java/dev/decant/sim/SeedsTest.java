@@ -19,6 +19,7 @@ import picocli.CommandLine;
 
 class SeedsTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int MOST_FAILURES = 10;
 
     @Test
     void everyPromiseHoldsInAFewRuns() throws Exception {
@@ -84,6 +85,6 @@ class SeedsTest {
     }
 
     static Summary run(Seeds seeds) throws Exception {
-        return new Campaign(SafeguardRemover.all(), seeds, 2).run(CORES, progress -> {});
+        return new Campaign(SafeguardRemover.all(), seeds, MOST_FAILURES).run(CORES, progress -> {});
     }
 }

@@ -2,6 +2,7 @@ package dev.decant.sim;
 
 import static java.util.concurrent.CompletableFuture.runAsync;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.decant.sim.campaign.SafeguardRemover;
@@ -11,11 +12,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +31,10 @@ import org.junit.jupiter.api.TestFactory;
 class StoriesTest {
     private static final Path STORIES = Path.of("src/test/resources/stories");
     private static final String CATCHES = "# catches ";
+
+    /** {@code -Dstories=feed,retire} plays only the stories whose names contain one of these words. */
+    private static final Pattern CHOSEN =
+            Pattern.compile(System.getProperty("stories", "").replace(',', '|'));
 
     /** A story is about outcomes, so it must come out the same whatever the timing. */
     private static final int SEEDS = Integer.getInteger("seeds", 3);
@@ -45,7 +53,9 @@ class StoriesTest {
     @TestFactory
     @Tag("slow")
     Stream<DynamicTest> eachStoryGoesAsItIsWritten() {
-        return sideBySide(stories(), file -> play(file, SEEDS));
+        List<Path> chosen = stories().stream().filter(StoriesTest::isChosen).toList();
+        assertThat(chosen).as("stories whose names match " + CHOSEN).isNotEmpty();
+        return sideBySide(chosen, file -> play(file, SEEDS));
     }
 
     /** A different answer is not enough: a check of a promise has to fail. */
@@ -58,7 +68,7 @@ class StoriesTest {
                     .filter(it -> read(it).contains(CATCHES + rule + "\n"))
                     .toList();
             assertThat(files).as("stories with the line: " + CATCHES + rule).isNotEmpty();
-            for (Path file : files) {
+            for (Path file : files.stream().filter(StoriesTest::isChosen).toList()) {
                 play(file, 1);
                 boolean breaks = LongStream.rangeClosed(1, TRIES_TO_BREAK)
                         .mapToObj(seed -> weakened.tell(read(file), seed, null))
@@ -74,10 +84,19 @@ class StoriesTest {
         List<DynamicTest> begun = cases.stream()
                 .map(it -> {
                     CompletableFuture<Void> done = runAsync(() -> test.accept(it), threads);
-                    return dynamicTest(it.toString(), done::join);
+                    return dynamicTest(it.toString(), () -> await(it, done));
                 })
                 .toList();
         return begun.stream();
+    }
+
+    /** Maven's closing lines give a dynamic test only by its number, and cut short what is not a failed assertion. */
+    private static void await(Object name, CompletableFuture<Void> done) {
+        try {
+            done.join();
+        } catch (CompletionException e) {
+            throw new AssertionError(name + ": " + e.getCause(), e.getCause());
+        }
     }
 
     private static void play(Path file, int seeds) {
@@ -89,10 +108,28 @@ class StoriesTest {
         String story = read(file);
         assertThat(story).doesNotContain(Story.BROKEN);
         for (long seed = 1; seed <= seeds; seed++) {
-            assertThat(SafeguardRemover.all().tell(story, seed, null))
-                    .as("%s, seed %d", file, seed)
-                    .isEqualTo(story);
+            String told = SafeguardRemover.all().tell(story, seed, null);
+            if (!told.equals(story)) {
+                fail("%s. Replay: ./decant lab sim --story sim/%s --seeds %d", difference(story, told), file, seed);
+            }
         }
+    }
+
+    private static String difference(String story, String told) {
+        String[] written = (story + "(the end)").split("\n", -1);
+        String[] heard = (told + "(the end)").split("\n", -1);
+        int line = Math.min(Arrays.mismatch(written, heard), Math.min(written.length, heard.length) - 1);
+        String broken = told.contains(Story.BROKEN) ? ", and then" + told.substring(told.indexOf(Story.BROKEN)) : "";
+        return "line %d is \"%s\" in place of \"%s\"%s"
+                .formatted(
+                        line + 1,
+                        heard[line].strip(),
+                        written[line].strip(),
+                        heard[line].startsWith(Story.BROKEN) ? "" : broken.stripTrailing());
+    }
+
+    private static boolean isChosen(Path file) {
+        return CHOSEN.matcher(file.getFileName().toString()).find();
     }
 
     private static List<Path> stories() {
