@@ -479,6 +479,19 @@ class ExitCodesTest {
         decant("node drain n --timeout 1m").exits(FAILED);
     }
 
+    @Test
+    void theWaitForTwoDrainsOutlastsTheRemovalOfTheOneThatHasEnded() {
+        answers("POST /v1/nodes/a/drain", "202 {'name':'a'}");
+        answers("POST /v1/nodes/b/drain", "202 {'name':'b'}");
+        answers(
+                "GET /v1/nodes",
+                "200 {'nodes':[{'name':'a','stage':'drained'},{'name':'b','stage':'draining'}]}",
+                "200 {'nodes':[{'name':'a','stage':'removed'},{'name':'b','stage':'draining'}]}",
+                "200 {'nodes':[{'name':'b','stage':'drained'}]}");
+
+        decant("node drain a b --timeout 1m").exits(OK);
+    }
+
     /** Each is a status and a body, with ' for ". They are given in order, and then the last is repeated. A call may end in a key. */
     private void answers(String call, String... answers) {
         script.put(call, new ConcurrentLinkedQueue<>(List.of(answers)));

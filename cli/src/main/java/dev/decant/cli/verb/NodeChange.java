@@ -10,9 +10,11 @@ import dev.decant.client.StorageNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -72,13 +74,6 @@ record NodeChange(
         return changes.stream().mapToLong(Machines.Change::bytes).sum();
     }
 
-    /** The names of those that have not come to their last stage. */
-    private List<String> pending(List<StorageNode> nodes) {
-        return names.stream()
-                .filter(name -> !stageOf(name, nodes).equals(lastStage))
-                .toList();
-    }
-
     /** A node that has been removed is not listed. */
     private static Optional<String> stageOf(String name, List<StorageNode> nodes) {
         return nodes.stream()
@@ -92,6 +87,7 @@ record NodeChange(
         final long bytes;
         final long replicas;
         final Map<String, StorageNode> first = new HashMap<>();
+        final Set<String> finished = new HashSet<>();
         long onCourseNanos = System.nanoTime();
 
         Progress(List<Machines.Change> changes) {
@@ -99,6 +95,19 @@ record NodeChange(
             replicas = changes.stream()
                     .mapToLong(it -> (long) it.replicas() + it.stranded())
                     .sum();
+        }
+
+        /** The names of those that are not at their last stage. A node that is removed after reaching it stays finished. */
+        List<String> pending(List<StorageNode> all) {
+            for (String name : names) {
+                Optional<String> stage = stageOf(name, all);
+                if (stage.equals(lastStage)) {
+                    finished.add(name);
+                } else if (stage.isPresent() && !stage.get().equals("removed")) {
+                    finished.remove(name);
+                }
+            }
+            return names.stream().filter(it -> !finished.contains(it)).toList();
         }
 
         /** Fails once a node has been given another course. */
