@@ -9,6 +9,8 @@ info:
     A 2xx is done, and durable at a quorum of the answering server's site, or of the site that stores the table for it. A 4xx was refused, and nothing changed.
     After a 5xx, or no answer, a write may take effect now, later or never, and it is safe to send it again with its reservation.
 
+    In a query, `+` is a space, so a plus is `%2B`. In a path it is a plus.
+
     Nothing that a request asks for is silently ignored. A query parameter or field that is unknown or repeated gets a `400`, as do a body where none is taken, and a condition that the call does not list. So do `Content-Encoding`, a digest of the body, a patch's `Content-Type` on another call, trailers, and any `Transfer-Encoding` but `chunked`.
     Writes to documents, `POST /v1/tokens`, repairs, pauses, resumes, holds, limits and changes of placements take effect each time that they are sent, and so refuse an `Idempotency-Key`. To make all tries of a write one, reserve its version first.
 

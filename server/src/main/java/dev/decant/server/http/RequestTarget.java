@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * A request's path and query, split but not decoded. A path is never normalized: {@code ..} is a key like any other,
- * {@code %2F} does not end a segment, and {@code +} is a plus.
+ * {@code %2F} does not end a segment, and {@code +} is a plus. In a query it is a space, as forms and URL libraries write one.
  */
 record RequestTarget(String path, List<String> segments, String query) {
     /** More than any route has. The last one keeps the rest, with its slashes. */
@@ -42,7 +42,7 @@ record RequestTarget(String path, List<String> segments, String query) {
     Optional<String> parameter(String name) {
         return pairs().filter(pair -> pair[0].equals(name))
                 .findFirst()
-                .map(pair -> pair.length == 1 ? "" : decode(pair[1], name));
+                .map(pair -> pair.length == 1 ? "" : decode(pair[1].replace('+', ' '), name));
     }
 
     /** As they were sent, with any repeats. */
