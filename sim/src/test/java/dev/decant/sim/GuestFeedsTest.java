@@ -1,7 +1,6 @@
 package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
@@ -41,11 +40,25 @@ class GuestFeedsTest {
     }
 
     @Test
-    void itOutlastsAHostWhoseSuccessorLags() {
+    void itLearnsThatItsNextHostLacksPartOfTheLog() {
         assertThat(tell(
                         "west,north",
                         "wire west-cold* north-cold* ping,pull refused\nwire north-cold* west-cold* ping,pull refused",
                         "cut west\nretire west\nunwire"))
+                .doesNotContain(Story.BROKEN)
+                .contains(EXPIRED);
+    }
+
+    @Test
+    void itOutlastsAHostWhoseSuccessorHasTheLog() {
+        assertThat(tell("west,north", "", "cut west\nretire west"))
+                .doesNotContain(Story.BROKEN)
+                .contains("k=1");
+    }
+
+    @Test
+    void itOutlastsTheDisksOfAHostThatGetsTheLogBack() {
+        assertThat(tell("west,north", "", "lose-disks cold in west"))
                 .doesNotContain(Story.BROKEN)
                 .contains("k=1");
     }
@@ -54,9 +67,6 @@ class GuestFeedsTest {
     void itLearnsThatTheLastOfTwoSitesHasLostTheLog() {
         String told = tell("west,north", "", "cut north\nretire north\nwait 1m\nlose-disks cold in west");
 
-        assumeFalse(
-                told.contains("has caught up without reporting t/k"),
-                "expected to fail: a guest keeps no record of logs that several sites hold");
         assertThat(told).doesNotContain(Story.BROKEN).contains(EXPIRED);
     }
 

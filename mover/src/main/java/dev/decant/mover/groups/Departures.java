@@ -33,7 +33,7 @@ public record Departures(MetadataStore metadata, int pageLines) {
         return new MetadataRow(key, stamp, Tagged.encode(new Departure(logged)));
     }
 
-    static LogVector loggedIn(MetadataRow row) {
+    public static LogVector loggedIn(MetadataRow row) {
         return Tagged.decode(Departure.class, row.value()).logged;
     }
 

@@ -254,13 +254,12 @@ public final class GroupSteps implements StepWork {
                 source -> copies.replicas()
                         .group(Shard.of(source, 0).group())
                         .thenCompose(group ->
-                                hasLastingHost(group) ? recordLeftLogs(task, source) : recordDeparture(task, source)));
+                                hasHost(group) ? recordLeftLogs(task, source) : recordDeparture(task, source)));
     }
 
-    /** Whether no other site can take over. That one might lack some entries, though nothing is lost. */
-    private boolean hasLastingHost(Group group) {
-        return group.isIn(settings.site())
-                || settings.sites().stream().filter(group::isIn).count() == 1;
+    /** If the host is retired, the next one may lack some of what is recorded. Feeds then expire, as they may have missed changes. */
+    private boolean hasHost(Group group) {
+        return group.isIn(settings.site()) || settings.sites().stream().anyMatch(group::isIn);
     }
 
     /** Only what two replicas have, or one lost disk would expire feeds. */

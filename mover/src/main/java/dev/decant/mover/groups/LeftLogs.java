@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
 /**
- * How far a quorum of a group had logged when a table last left it, in this site or in its only host. A fill logs none of that again.
+ * How far a quorum of a group had logged when a table last left it, in this site or in its host. A fill logs none of that again.
  * So if the group has less one day, and a feed has not read that far, it may have missed changes that still exist.
  * {@link Departures} says of which tables.
  */

@@ -1,5 +1,6 @@
 package dev.decant.sim.check;
 
+import dev.decant.mover.groups.Departures;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.sim.World;
 import dev.decant.sim.nodes.Guests;
@@ -7,17 +8,20 @@ import dev.decant.sim.nodes.Member;
 import dev.decant.sim.nodes.Trio;
 import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A feed may expire only if it is as far behind as logs last, if a log has been cut at its cap, or if the log of a group that a table has left has gone with its sites or its disks. */
+/**
+ * A feed may expire only if it is as far behind as logs last, if a log has been cut at its cap, or if entries of a group that a table has left
+ * have gone with its sites or its disks.
+ */
 final class FeedExpiry {
     private static final String DEPARTURES = "departures/";
 
@@ -29,10 +33,18 @@ final class FeedExpiry {
     /** When one of the feed's tables last left other sites' groups. */
     private long departedAt = -1;
 
-    /** The same for each group. */
-    private final Map<String, Long> leftAt = new HashMap<>();
+    /** One of the feed's tables has left a group, whose logs reached so far. */
+    private record Departure(long group, LogVector logged, long at) {}
 
-    private final Set<String> brokenGroups = new HashSet<>();
+    private final List<Departure> departures = new ArrayList<>();
+
+    /** The groups of which the site has lost the replicas that it used: two of their disks, or the site that was its host. */
+    private final Set<Long> lostGroups = new HashSet<>();
+
+    /** The departures from those groups whose entries were then missing on a replica that the site used. */
+    private final Set<Departure> cutShort = new HashSet<>();
+
+    private boolean hasLostCatalog;
 
     FeedExpiry(InvariantChecker checker, int site, List<String> tables) {
         this.checker = checker;
@@ -45,21 +57,50 @@ final class FeedExpiry {
                     && call.caller().site() == site
                     && tables.contains(
                             ((MetadataRow) call.payload().get(0)).key().split(" ", -1)[0])) {
-                String group = partition.substring(DEPARTURES.length());
-                if (world.nodes().guests().isGuest(HexFormat.fromHexDigitsToLong(group), site)) {
-                    departedAt = world.timeline().now();
+                long group = HexFormat.fromHexDigitsToLong(partition.substring(DEPARTURES.length()));
+                long now = world.timeline().now();
+                if (world.nodes().guests().isGuest(group, site)) {
+                    departedAt = now;
                 }
-                leftAt.put(group, world.timeline().now());
+                departures.add(new Departure(
+                        group, Departures.loggedIn((MetadataRow) call.payload().get(0)), now));
+                noteMissingEntries(group);
+            }
+        });
+        world.nodes().guests().onHostLost(guest -> {
+            if (guest.site() == site) {
+                lostGroups.add(guest.group());
+                noteMissingEntries(guest.group());
             }
         });
         world.nodes().trios().listen(new Trios.Listener() {
             @Override
             public void isBeyondTheLimit(Trio trio) {
                 if (world.nodes().guests().usersOf(trio).contains(site)) {
-                    brokenGroups.add(Group.nameOf(trio.group()));
+                    lostGroups.add(trio.group());
+                    hasLostCatalog |= trio.group() == Group.CATALOG;
+                    noteMissingEntries(trio.group());
                 }
             }
+
+            @Override
+            public void hasNewQuorum(Trio trio) {
+                noteMissingEntries(trio.group());
+            }
         });
+    }
+
+    /** A voter's vector only rises, so it is enough to look when a replica begins to vote, or the site begins to use it. */
+    private void noteMissingEntries(long group) {
+        if (!lostGroups.contains(group)) {
+            return;
+        }
+        world.nodes().guests().usedBy(group, site).members().stream()
+                .filter(it -> it.vote().isPresent())
+                .flatMap(it -> it.run().stream())
+                .forEach(voter -> departures.stream()
+                        .filter(it -> it.group == group && !voter.vector().covers(it.logged))
+                        .forEach(cutShort::add));
     }
 
     /** @param currentAt when the feed had last caught up, or 0 */
@@ -80,8 +121,8 @@ final class FeedExpiry {
 
     /** One that the feed had not read since, unless the catalog has lost how far that was. */
     private boolean hasLostALeftLog(long currentAt) {
-        long since = brokenGroups.contains(Group.nameOf(Group.CATALOG)) ? 0 : currentAt;
-        return brokenGroups.stream().anyMatch(it -> leftAt.getOrDefault(it, -1L) >= since);
+        long since = hasLostCatalog ? 0 : currentAt;
+        return cutShort.stream().anyMatch(it -> it.at >= since);
     }
 
     /** A log goes by its node's wall clock, so one that is wrong shortens a short life to nothing. */

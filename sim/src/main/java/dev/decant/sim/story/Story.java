@@ -7,6 +7,7 @@ import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
 import dev.decant.sim.campaign.Simulator;
+import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.check.Violation;
 import dev.decant.store.call.NodeCalls;
@@ -55,6 +56,11 @@ public final class Story {
             told.append(BROKEN).append(violation.getMessage()).append('\n');
         }
         return told.toString();
+    }
+
+    /** For tests of a check itself, once the story has deployed its cluster. */
+    public InvariantChecker checker() {
+        return stage.invariantChecker();
     }
 
     private void play(String line) {
