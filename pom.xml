@@ -5,7 +5,7 @@
 
   <groupId>dev.decant</groupId>
   <artifactId>decant</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Decant</name>
   <description>A JSON table store across sites, whose tables move while they stay live.</description>
@@ -22,7 +22,6 @@
     <module>server</module>
     <module>storage</module>
     <module>cluster</module>
-    <module>upgrade</module>
     <module>sim</module>
     <module>lab</module>
     <module>cli</module>
@@ -43,7 +42,6 @@
     <argLine>${tests.compiler}</argLine>
 
     <archunit.version>1.4.2</archunit.version>
-    <driver.version>4.19.4</driver.version>
     <jackson.version>2.21.9</jackson.version>
     <logback.version>1.5.38</logback.version>
     <micrometer.version>1.16.9</micrometer.version>
@@ -70,7 +68,7 @@
         <scope>import</scope>
       </dependency>
       <dependency>
-        <!-- The CQL driver names an older one, which the release archive would take, and then no process could log. -->
+        <!-- If a library named an older one, the release archive could take that, and then no process could log. -->
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-api</artifactId>
         <version>${slf4j.version}</version>

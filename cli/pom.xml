@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.decant</groupId>
     <artifactId>decant</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
 
   <artifactId>decant-cli</artifactId>
@@ -16,11 +16,6 @@
     <dependency>
       <groupId>dev.decant</groupId>
       <artifactId>decant-lab</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.decant</groupId>
-      <artifactId>decant-upgrade</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -11,6 +11,7 @@
         <exclude>dev.decant:decant-sim</exclude>
         <exclude>dev.decant:decant-lab</exclude>
         <exclude>site.ycsb:core</exclude>
+        <exclude>org.apache.htrace:*</exclude>
       </excludes>
     </dependencySet>
   </dependencySets>

@@ -51,4 +51,4 @@ async function history(old) {
 }
 const issue = async (server, name) => (await answer(server, 'POST', '/v1/tokens', {name, role: 'reader'})).json;
 
-module.exports = {as, filled, history, issue};
+module.exports = {filled, history};

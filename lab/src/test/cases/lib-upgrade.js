@@ -1,4 +1,4 @@
-// Shared by the cases about `decant upgrade`. Not a case itself.
+// Shared by the cases that begin on an earlier release. Not a case itself.
 'use strict';
 const {fs, dir, cluster, execFileSync, spawn, must, promise, say, call, until, range} = require('./lib');
 const release = commit => execFileSync('lab/earlier-release', [commit], {stdio: ['ignore', 'pipe', 'ignore']}).toString().trim();
@@ -14,38 +14,13 @@ function launch(program, args, onLine = () => {}) {
   return run;
 }
 
-function upgrade(...args) {
-  const run = launch('./decant', ['upgrade', ...args], line => line !== run.lines.at(-2) && say('upgrade:', line));
-  /** Gives the first such line that has not been given yet. */
-  let seen = 0;
-  run.says = async pattern => {
-    for (const end = Date.now() + 300e3; ; await new Promise(done => setTimeout(done, 10))) {
-      while (seen < run.lines.length) if (pattern.test(run.lines[seen++])) return run.lines[seen - 1];
-      promise(run.exit === undefined && Date.now() < end, `the upgrade never said ${pattern}, but: ${run.lines.at(-1)}`);
-    }
-  };
-  run.kill = () => { run.child.kill('SIGKILL'); return run.ended; };
-  run.succeeds = async () => {
-    await until(420, () => `the upgrade did not end: ${run.lines.at(-1)}`, () => run.exit !== undefined).catch(e => promise(false, e.message));
-    promise(run.exit === 0, `the upgrade ended with ${run.exit}: ${run.lines.at(-1)}`);
-  };
-  return run;
-}
-
 const TABLES = ['--tables=6', '--docs=100', '--largest=3000'], FILL = ['--create', '--preload'];
-let isFilled = false;
-
-/** Makes the clients' tables ahead of their traffic, which then needs no mover. */
-async function fillClientTables() {
-  const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/cluster.json`, ...TABLES, ...FILL, '--audit', `--windows=${dir}/windows.jsonl`, `--history=${dir}/filling.bin`]);
-  must(isFilled = await load.ended === 0, `no tables for the clients: ${load.lines.at(-1)}`);
-}
 
 /** Clients in these sites, whose every answer is recorded. `finish` scans the tables in each, and holds the record to the promises. */
 async function traffic(sites = cluster().sites) {
   const servers = {...cluster(), sites, processes: cluster().processes.filter(p => p.role === 'server' && sites.includes(p.site))};
   fs.writeFileSync(`${dir}/clients.json`, JSON.stringify(servers));
-  const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/clients.json`, ...TABLES, ...isFilled ? [] : FILL, '--searching', '--rate=60',
+  const load = launch('./decant', ['lab', 'load', `--cluster=${dir}/clients.json`, ...TABLES, ...FILL, '--searching', '--rate=60',
     '--seconds=1500', `--until-file=${dir}/enough`, '--audit', `--windows=${dir}/windows.jsonl`, `--history=${dir}/history.bin`], line => / [1-9][\d,]* failed/.test(line) && say('clients:', line));
   await until(240, () => `no traffic: ${load.lines.at(-1)}`, () => load.lines.some(line => /^preloaded| at 60\/s/.test(line)));
   return {async finish(mayFail = 0.01) {
@@ -92,15 +67,4 @@ async function move(server, path, body, state = 'promoted', key = `${Math.random
 
 const ready = async p => (await call(p, 'GET', '/readyz')).status === 200;
 
-/** A server with the release and the configuration that this one has now, which `cluster.json` does not list. */
-async function copyOf(original, name, port) {
-  const folder = `${dir}/${name}`, from = `${dir}/conf/${original.name}`, server = {url: original.url.replace(/\d+$/, port)};
-  fs.mkdirSync(folder);
-  fs.writeFileSync(`${folder}/java.args`, fs.readFileSync(`${from}/java.args`, 'utf8').replace(from, folder));
-  fs.writeFileSync(`${folder}/config.json`, JSON.stringify({...JSON.parse(fs.readFileSync(`${from}/config.json`)), name, listen: server.url.slice('http://'.length)}));
-  const {child} = launch('java', [`@${folder}/java.args`]);
-  await until(120, `server ${name} is not ready`, () => ready(server));
-  return {...server, signal: signal => child.kill(signal)};
-}
-
-module.exports = {get earlier() { return release(process.env.FROM_COMMIT ?? '8daf97dd'); }, release, ready, copyOf, fillClientTables, launch, upgrade, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};
+module.exports = {release, ready, launch, traffic, same, answer, contents, reaches, move, keys: n => range(n).map(i => `k${i}`)};

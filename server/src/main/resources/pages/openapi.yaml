@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Decant
-  version: 0.6.0
+  version: 0.7.0
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     A JSON table store across sites, whose tables move while they stay live. Any server of any site takes any call.
@@ -1598,7 +1598,6 @@ components:
         - {const: version-collected, title: "409", description: "A restore gave an absent key a version from a time whose deletions the table has collected."}
         - {const: reservation-overtaken, title: "412", description: "The key was written after a reservation of the batch, so this op would be out of order."}
         - {const: reservation-reused, title: "409", description: Another conditional write or patch has had this reservation.}
-        - {const: table-not-upgraded, title: "409", description: "Conditions, patches and a `ttl` wait until the upgrade has copied the table."}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}
         - {const: table-not-ready, title: "409", description: It is still being created.}
         - {const: table-deleted, title: "409", description: "The table that this idempotency key created, found or moved has been deleted."}

@@ -26,7 +26,6 @@ import dev.decant.cli.verb.StatusVerb;
 import dev.decant.cli.verb.TableVerbs;
 import dev.decant.cli.verb.TokenVerbs;
 import dev.decant.cli.verb.TopVerb;
-import dev.decant.cli.verb.UpgradeVerb;
 import dev.decant.cluster.ClusterCommand;
 import dev.decant.cluster.deploy.DeployCommand;
 import dev.decant.lab.demo.DemoCommand;
@@ -50,7 +49,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "decant",
         description = "A JSON table store across sites, whose tables move while they stay live.",
-        version = "decant 0.6.0",
+        version = "decant 0.7.0",
         mixinStandardHelpOptions = true,
         usageHelpAutoWidth = true,
         usageHelpWidth = 100,
@@ -83,7 +82,6 @@ public final class Decant {
             DaemonCommand.Server.class,
             DaemonCommand.Mover.class,
             InitVerb.class,
-            UpgradeVerb.class,
             DoctorVerb.class,
             Lab.class,
             ShellCompletion.class,

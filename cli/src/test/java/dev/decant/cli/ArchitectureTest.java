@@ -40,9 +40,8 @@ class ArchitectureTest {
             storage      | storage server wire budget os store protocol
             sim          | sim operations mover store protocol
             cluster      | cluster storage client server wire os mover store protocol
-            upgrade      | upgrade cluster server wire operations mover store protocol
             lab          | lab cluster storage sim client server wire os operations mover store protocol
-            cli.verb     | cli.verb cli.file cli.terminal upgrade cluster client storage server wire operations.plan mover store protocol
+            cli.verb     | cli.verb cli.file cli.terminal cluster client storage server wire operations.plan mover store protocol
             cli.file     | cli.file cli.terminal client
             cli.terminal | cli.terminal client
             """)
@@ -66,7 +65,6 @@ class ArchitectureTest {
             store      | format port call quorum replica catalog transfer host
             mover      | config capacity catalog membership pacing copy groups nodes agreement schedule
             operations | plan tables batch feeds role
-            upgrade    | cql plugin steps
             server     | json port access monitoring http api
             """)
     void insideAModuleAPackageUsesOnlyThoseBeforeIt(String module, String lowestFirst) {
@@ -99,17 +97,6 @@ class ArchitectureTest {
                 (path, is) -> path.toString().matches("\\.\\./(" + modules + ")/src/main/.*/[A-Z]\\w+\\.java"))) {
             assertThat(sources.map(Path::getFileName).toList()).isNotEmpty().doesNotHaveDuplicates();
         }
-    }
-
-    @Test
-    void onlyTheUpgradeSpeaksCql() {
-        noClasses()
-                .that()
-                .resideOutsideOfPackages(packages("upgrade"))
-                .should()
-                .dependOnClassesThat()
-                .resideInAPackage("com.datastax..")
-                .check(DECANT);
     }
 
     @Test

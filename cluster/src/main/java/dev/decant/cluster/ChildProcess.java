@@ -107,22 +107,6 @@ record ChildProcess(ClusterFolder folder, String name, long pid) {
         }
     }
 
-    boolean hasFileOpenIn(Path folder) {
-        try (Stream<Path> descriptors = Files.list(proc("fd"))) {
-            return descriptors.anyMatch(descriptor -> leadsInto(descriptor, folder));
-        } catch (IOException | UncheckedIOException gone) {
-            return false;
-        }
-    }
-
-    private static boolean leadsInto(Path link, Path folder) {
-        try {
-            return Files.readSymbolicLink(link).startsWith(folder);
-        } catch (IOException closed) {
-            return false;
-        }
-    }
-
     Duration cpuTime() {
         return ProcessHandle.of(pid)
                 .filter(process -> isRunning())

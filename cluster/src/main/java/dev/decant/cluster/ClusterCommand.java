@@ -82,7 +82,7 @@ public final class ClusterCommand {
                     boolean rebooted,
             @Mixin Dir dir) {
         LocalCluster cluster = dir.cluster();
-        if (cluster.file().predatesTheStore() && cluster.processes().stream().noneMatch(UpgradeLayout::isNewNode)) {
+        if (cluster.file().predatesTheStore()) {
             throw LocalCluster.earlierRelease(cluster.dir());
         }
         if (rebooted) {

@@ -166,11 +166,6 @@ public record ClusterFile(
                 processes);
     }
 
-    ClusterFile upgraded() {
-        return new ClusterFile(
-                token, ca, placements, sites, delay, lease, catalogRing, rings, "own", cluster, linkPid, processes);
-    }
-
     ClusterFile withLinkPid(long pid) {
         return new ClusterFile(
                 token, ca, placements, sites, delay, lease, catalogRing, rings, store, cluster, pid, processes);

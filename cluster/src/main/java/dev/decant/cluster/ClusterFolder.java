@@ -4,7 +4,6 @@ import dev.decant.cluster.layout.ProcessFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,16 +39,8 @@ public record ClusterFolder(Path root) {
         return root.resolve("lib");
     }
 
-    Path upgradedJars() {
-        return jars().resolve("upgraded");
-    }
-
     Path config(String process) {
         return root.resolve("conf").resolve(process);
-    }
-
-    Path configBeforeUpgrade(String process) {
-        return config(process + ".before-upgrade");
     }
 
     Path arguments(String process) {
@@ -77,22 +68,6 @@ public record ClusterFolder(Path root) {
 
     void clear() {
         PARTS.forEach(part -> delete(root.resolve(part)));
-    }
-
-    /** Whole or not at all, and only if there is no copy yet. */
-    public static void copyOnce(Path tree, Path copy) throws IOException {
-        if (Files.exists(copy)) {
-            return;
-        }
-        Path partial = copy.resolveSibling(copy.getFileName() + ".partial");
-        delete(partial);
-        Files.createDirectories(partial.toAbsolutePath().getParent());
-        try (Stream<Path> paths = Files.walk(tree)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, partial.resolve(tree.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
-            }
-        }
-        Files.move(partial, copy, StandardCopyOption.ATOMIC_MOVE);
     }
 
     public static void delete(Path tree) {

@@ -7,10 +7,8 @@ import dev.decant.cluster.layout.Ring;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -58,46 +56,6 @@ final class ClusterStarter {
 
     private void awaitAll(List<ClusterProcess> members, Predicate<ClusterProcess> done) {
         members.forEach(member -> await(member.name(), () -> done.test(member), this::checkNoneDied));
-    }
-
-    /** Starts it if it is dead, or if it must relay for all of these nodes and does not. */
-    void ensureLink(List<ClusterProcess> nodes, boolean forAll) {
-        ClusterProcess last = nodes.get(nodes.size() - 1);
-        ChildProcess link = new ChildProcess(
-                folder,
-                LocalClusterFiles.LINK,
-                ClusterFile.read(folder.clusterFile()).linkPid());
-        if (!link.isRunning() || (forAll && !ReadinessProbe.listens(last.address(), WanProxy.PORT))) {
-            kill(link);
-            launchLink(last);
-        }
-    }
-
-    /** Lists the processes that a command had launched when it was killed. */
-    void adoptUnlisted() {
-        List<Long> pids = ProcessHandle.allProcesses()
-                .filter(it -> it.info().commandLine().orElse("").contains("@" + folder.root()))
-                .map(ProcessHandle::pid)
-                .toList();
-        Function<String, Optional<Long>> pidOf = name -> pids.stream()
-                .filter(pid -> new ChildProcess(folder, name, pid).isRunning())
-                .findFirst();
-        ClusterFile.update(
-                folder.clusterFile(),
-                file -> file.withLinkPid(pidOf.apply(LocalClusterFiles.LINK).orElse(file.linkPid()))
-                        .withProcesses(file.processes().stream()
-                                .map(it -> it.withPid(pidOf.apply(it.name()).orElse(it.pid())))
-                                .toList()));
-    }
-
-    /** In good order, even if it is paused. Nothing happens if it is dead. */
-    void stop(ClusterProcess member) {
-        ChildProcess child = new ChildProcess(folder, member.name(), member.pid());
-        if (child.isRunning()) {
-            child.signal("CONT");
-            child.signal("TERM");
-        }
-        awaitGone(child);
     }
 
     private void launchLink(ClusterProcess lastNode) {

@@ -72,10 +72,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             makeRoom(folder);
             LocalClusterFiles clusterFiles = new LocalClusterFiles(
-                    folder,
-                    shape,
-                    new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom())).topology(),
-                    folder.jars());
+                    folder, shape, new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom())).topology());
             clusterFiles.write();
             return clusterFiles;
         } catch (IOException e) {
@@ -100,9 +97,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     static ClusterException earlierRelease(Path dir) {
-        return new ClusterException(
-                "the cluster in %s is on Cassandra: `decant upgrade --dir %s` starts it and brings its tables over"
-                        .formatted(dir, dir));
+        return new ClusterException("the cluster in " + dir + " is on Cassandra. " + Config.BY_WAY_OF);
     }
 
     public static LocalCluster attach(Path dir) {
@@ -202,11 +197,6 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new ClusterException("cannot write the cluster's files", e);
         }
-    }
-
-    /** Whether its present run is on the jars that {@code decant upgrade} has brought. */
-    public boolean isUpgraded(ClusterProcess member) {
-        return child(member.name()).hasFileOpenIn(folder.upgradedJars());
     }
 
     /** Talks to the servers of one site. */

@@ -1,6 +1,5 @@
 package dev.decant.cluster;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.cluster.faults.FaultHooks;
 import dev.decant.cluster.faults.FaultInjectedNode;
 import dev.decant.cluster.faults.FaultInjectedService;
@@ -16,15 +15,11 @@ import dev.decant.cluster.layout.StoreFiles;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Unavailable;
-import dev.decant.server.Config;
-import dev.decant.server.FoundingPlan;
 import dev.decant.server.StoreAdmin;
-import dev.decant.server.json.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** The files of a local cluster. It starts nothing. */
 final class LocalClusterFiles {
@@ -34,11 +29,9 @@ final class LocalClusterFiles {
     private final ClusterShape shape;
     private final HeapSizing sizing;
     private Topology topology;
-    private final Path jarFolder;
     private Credentials credentials;
 
-    LocalClusterFiles(ClusterFolder folder, ClusterShape shape, Topology topology, Path jarFolder) throws IOException {
-        this.jarFolder = jarFolder;
+    LocalClusterFiles(ClusterFolder folder, ClusterShape shape, Topology topology) throws IOException {
         this.folder = folder;
         this.shape = shape;
         this.sizing = new HeapSizing(shape, MachineResources.ofThisProcess());
@@ -59,47 +52,26 @@ final class LocalClusterFiles {
         writeProcesses();
     }
 
-    void writeProcesses() throws IOException {
+    private void writeProcesses() throws IOException {
         writeNodes();
         writeLink(nodes().stream().map(ClusterProcess::address).toList());
         writeServices();
     }
 
-    void writeServices() throws IOException {
+    private void writeServices() throws IOException {
         for (ServiceProcess service : topology.services()) {
-            writeService(service, Optional.empty());
+            LaunchOptions launch = rigged(service.name(), service.address());
+            new ServiceFiles(topology, credentials, service)
+                    .render(sizing.of(service), launch, FaultInjectedService.class.getName())
+                    .writeTo(launch.folder());
         }
     }
 
-    void writeService(ServiceProcess service, Optional<JsonNode> oldRings) throws IOException {
-        LaunchOptions launch = rigged(service.name(), service.address());
-        new ServiceFiles(topology, credentials, service)
-                .render(sizing.of(service), launch, FaultInjectedService.class.getName(), oldRings)
-                .writeTo(launch.folder());
-    }
-
-    List<ClusterProcess> nodes() {
+    private List<ClusterProcess> nodes() {
         return topology.rings().stream()
                 .flatMap(ring ->
                         ring.nodes().stream().map(it -> ClusterProcess.storage(ring, it, folder.data(it.name()))))
                 .toList();
-    }
-
-    FoundingPlan plan() {
-        return new StoreFiles(topology, credentials).plan();
-    }
-
-    /** What {@code decant upgrade} would be given on a real host. */
-    Config configOfCommand(String site, JsonNode oldRings) throws IOException {
-        ServiceProcess command = new ServiceProcess(ServiceProcess.Kind.MOVER, "upgrade", site, "localhost", 0);
-        Path certificates = folder.secrets().resolve(command.name());
-        new StoreFiles(topology, credentials)
-                .certify(command, new ProcessFiles())
-                .writeTo(certificates);
-        return Json.read(
-                Json.write(
-                        new ServiceFiles(topology, credentials, command).config(certificates, Optional.of(oldRings))),
-                Config.class);
     }
 
     /** What {@code decant init} does. The cluster's id then goes into every configuration. */
@@ -113,7 +85,7 @@ final class LocalClusterFiles {
             try (StoreAdmin admin = new StoreAdmin(store.accessOf(maker, certificates), site, topology.lease())) {
                 String id = admin.found(topology.sites(), store.plan());
                 ClusterFile.update(folder.clusterFile(), file -> file.foundedAs(id));
-                foundedAs(id);
+                topology = topology.foundedAs(id);
             }
             writeProcesses();
         } catch (IOException | Unavailable | RequestRefused e) {
@@ -121,11 +93,7 @@ final class LocalClusterFiles {
         }
     }
 
-    void foundedAs(String id) {
-        topology = topology.foundedAs(id);
-    }
-
-    void writeNodes() throws IOException {
+    private void writeNodes() throws IOException {
         for (Ring ring : topology.rings()) {
             for (Ring.Node node : ring.nodes()) {
                 LaunchOptions launch = rigged(node.name(), node.address());
@@ -142,7 +110,7 @@ final class LocalClusterFiles {
         }
     }
 
-    void writeLink(List<String> nodeAddresses) throws IOException {
+    private void writeLink(List<String> nodeAddresses) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(folder.switches().toString()));
         arguments.addAll(nodeAddresses);
         LaunchOptions launch = new LaunchOptions(folder.config(LINK), jars(), List.of("-XX:MaxDirectMemorySize=1g"));
@@ -156,6 +124,6 @@ final class LocalClusterFiles {
     }
 
     private List<Path> jars() throws IOException {
-        return ClassPaths.frozen(ClassPaths.ofDecant(), jarFolder);
+        return ClassPaths.frozen(ClassPaths.ofDecant(), folder.jars());
     }
 }

@@ -1,7 +1,5 @@
 package dev.decant.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.decant.cluster.layout.ServiceProcess;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -19,16 +17,10 @@ record ReadinessProbe(Optional<SSLContext> tls) {
 
     boolean isReady(ClusterProcess member) {
         return switch (member.role()) {
-            case STORAGE -> member.url() == null ? takesCql(requireNonNull(member.cql())) : saysReady(member.url());
+            case STORAGE -> member.url() != null && saysReady(member.url());
             case SERVER -> saysReady(member.address(), ServiceProcess.Kind.SERVER.port(0));
             case MOVER -> saysReady(member.address(), ServiceProcess.Kind.MOVER.port(0));
         };
-    }
-
-    /** A node of a release before 0.3.0, in a cluster that is being upgraded. */
-    private static boolean takesCql(String hostAndPort) {
-        URI node = URI.create("cql://" + hostAndPort);
-        return listens(node.getHost(), node.getPort());
     }
 
     static boolean listens(String address, int port) {

@@ -3,7 +3,6 @@ package dev.decant.server;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.decant.mover.config.Limits;
 import dev.decant.server.json.Json;
 import java.io.IOException;
@@ -12,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration file of an API server or a mover. docs/deploy.md describes each field.
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param allowPlaintext true to listen beyond loopback without TLS, which spares the certificates and TLS's CPU (not
  *     measured). Off, since tokens and documents would be sent in the clear. Turn it on only on a network that is yours
  *     alone, or behind a proxy that ends TLS there. No journal entry; see docs/deploy.md
- * @param storage during an upgrade, the rings of Cassandra as the earlier release's file had them
  */
 public record Config(
         String name,
@@ -38,9 +35,13 @@ public record Config(
         List<String> revokedTokensSha256,
         Tls tls,
         Boolean allowPlaintext,
-        StoreConfig store,
-        @Nullable JsonNode storage) {
+        StoreConfig store) {
     public static final Duration LEAST_REPLACE_AFTER = Duration.ofSeconds(5);
+
+    /** What to do with a cluster on Cassandra, for each place that refuses one. */
+    public static final String BY_WAY_OF =
+            "Bring the cluster to release 0.6.0 (commit 1827d500) first, with every step of that release's `decant upgrade`:"
+                    + " see docs/upgrading.md";
 
     static final String ADDRESS = ".+:[0-9]{1,5}";
     private static final String DIGEST = "[0-9a-fA-F]{64}";
@@ -60,7 +61,6 @@ public record Config(
         replaceAfter = requireNonNullElse(replaceAfter, Limits.STANDARD.replaceAfter());
         revokedTokensSha256 = requireNonNullElse(revokedTokensSha256, List.of());
         allowPlaintext = requireNonNullElse(allowPlaintext, false);
-        storage = storage == null || storage.isNull() ? null : storage;
         require(name == null || name.matches(NAME), "name must match " + NAME);
         require(site != null && sites != null && sites.contains(site), "give the sites, and as site one of them");
         require(store != null, "give the store");
@@ -80,13 +80,7 @@ public record Config(
         try {
             byte[] text = Files.readAllBytes(file);
             JsonNode fields = Json.read(text, JsonNode.class);
-            if (fields.has("storage")) {
-                require(
-                        fields.has("store"),
-                        "\"storage\" names rings of Cassandra, which this release reads only in decant upgrade: see docs/upgrading.md");
-                // An earlier release's file has it, and needs only "store" added.
-                text = Json.write(((ObjectNode) fields).without("bulk"));
-            }
+            require(!fields.has("storage"), "\"storage\" names rings of Cassandra. " + BY_WAY_OF);
             return Json.read(text, Config.class);
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
@@ -110,8 +104,7 @@ public record Config(
                 revokedTokensSha256,
                 tls,
                 allowPlaintext || plaintext,
-                store,
-                storage);
+                store);
     }
 
     /** What the file may leave to the flags is checked here, before anything starts. */

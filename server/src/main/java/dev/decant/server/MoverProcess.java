@@ -32,7 +32,7 @@ final class MoverProcess implements ProcessRole {
     MoverProcess(SharedComponents components) {
         Ports ports = components.ports();
         Limits limits = components.settings().limits();
-        role = new MoverRole(ports, components.settings(), components.store(), components.moverPlugin());
+        role = new MoverRole(ports, components.settings(), components.store());
         sites = components.settings().siteRegistry();
         reports = components.reports();
         rates = new RateDivision(ports.loop(), ports.metadata());

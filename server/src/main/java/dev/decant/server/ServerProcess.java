@@ -3,7 +3,6 @@ package dev.decant.server;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
-import dev.decant.operations.role.MoverPlugin;
 import dev.decant.operations.role.StorePorts;
 import dev.decant.os.FullCompiler;
 import dev.decant.os.ShortSlices;
@@ -12,6 +11,7 @@ import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.access.AuditLog;
 import dev.decant.server.access.FirstToken;
 import dev.decant.server.access.Tokens;
@@ -56,6 +56,7 @@ public final class ServerProcess {
     private static final long GOODBYE_SECONDS = 3;
     private static final Duration LONGEST_START = Duration.ofSeconds(30);
     private static final Duration START_POLL = Duration.ofMillis(20);
+    private static final Duration ADMISSION_RETRY = Duration.ofMillis(50);
 
     /** The JDK would keep 20,480 for a day: one for each handshake of TLS 1.2 that asks for no ticket, whoever makes it. */
     private static final int MOST_TLS_SESSIONS = 128;
@@ -75,17 +76,23 @@ public final class ServerProcess {
     private final ProcessRole processRole;
     private final HttpListener listener;
     private final ProcessHealth health;
+    private final PeriodicTask admission;
+
+    /** Fails if the cluster is one that this release must not run on. */
+    private final CompletableFuture<String> refusal = new CompletableFuture<>();
+
     private boolean stopping;
 
     private ServerProcess(Role role, SharedComponents components) {
         this.role = role;
         this.components = components;
         this.processRole = role == Role.SERVER ? new ApiServer(components) : new MoverProcess(components);
+        this.admission = new PeriodicTask(components.ports(), () -> ADMISSION_RETRY, this::startIfAdmitted);
         RequestMetrics traffic = new RequestMetrics(components.meters());
         List<RouteGroup> groups = new ArrayList<>(processRole.routes());
         groups.add(new HealthRoutes(this::isReady, components.meters()));
         this.listener = new HttpListener(
-                new Routes(groups, components.upgrade()),
+                new Routes(groups),
                 components.authorizer(),
                 traffic,
                 Runtime.getRuntime().maxMemory(),
@@ -118,13 +125,14 @@ public final class ServerProcess {
             }
             ServerProcess daemon =
                     loop.await(() -> CompletableFuture.completedFuture(new ServerProcess(role, components)));
-            loop.await(() -> daemon.start(loop, tls, signalled));
+            CompletableFuture<String> ended = signalled.applyToEither(daemon.refusal, signal -> signal);
+            loop.await(() -> daemon.start(loop, tls, ended));
             LOG.atInfo()
                     .addKeyValue("role", role)
                     .addKeyValue("url", config.url())
                     .log("started");
 
-            LOG.atInfo().addKeyValue("signal", signalled.join()).log("stopping");
+            LOG.atInfo().addKeyValue("signal", loop.await(() -> ended)).log("stopping");
             loop.await(daemon::stop);
             LOG.info("stopped");
             return 0;
@@ -137,11 +145,7 @@ public final class ServerProcess {
         EventListener events = new LoggingEventListener(meters);
         loop.reportBugsTo(events);
         StoreClient store = config.store().open(loop, config.site(), config.lease(), events);
-        Ports own = StorePorts.of(store, wakeup);
-        UpgradeWatch upgrade = new UpgradeWatch(own, config.storage() != null);
-        Optional<UpgradePlugin.Attachment> oldRings = Optional.ofNullable(config.storage())
-                .map(storage -> UpgradePlugin.load().attach(storage, loop, store, own, upgrade));
-        Ports ports = oldRings.map(UpgradePlugin.Attachment::ports).orElse(own);
+        Ports ports = StorePorts.of(store, wakeup);
         SiteRegistry sites = new SiteRegistry(ports, Limits.STANDARD, config.site(), config.sites());
         Settings settings = new Settings(
                 sites,
@@ -167,40 +171,39 @@ public final class ServerProcess {
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
         return new SharedComponents(
-                config,
-                settings,
-                ports,
-                store,
-                upgrade,
-                oldRings.map(it -> it.mover(settings)).orElse(MoverPlugin.NONE),
-                new NodeMonitor(store),
-                authorizer,
-                firstToken,
-                reports,
-                meters);
+                config, settings, ports, store, new NodeMonitor(store), authorizer, firstToken, reports, meters);
     }
 
     /**
      * The port stays shut until the process is ready, since a client whose connection is refused tries another server, and
      * one that got in would wait for a 503. If storage stays away it opens all the same, so that the process can say so.
      */
-    private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls, CompletableFuture<?> signalled) {
+    private CompletableFuture<Void> start(NettyLoop loop, Optional<SslContext> tls, CompletableFuture<?> ended) {
         long began = loop.nanos();
-        components.upgrade().start();
-        Async.detach(components
-                .upgrade()
-                .when(role == Role.SERVER ? UpgradeStage.CONVERTED : UpgradeStage.COPYING)
-                .thenRun(() -> {
-                    if (!stopping) {
-                        components.firstToken().start();
-                        processRole.start();
-                    }
-                }));
+        admission.start();
         return Async.repeatWhile(
-                        () -> !isReady() && !signalled.isDone() && loop.nanos() - began < LONGEST_START.toNanos(),
+                        () -> !isReady() && !ended.isDone() && loop.nanos() - began < LONGEST_START.toNanos(),
                         () -> Async.sleep(loop, START_POLL))
+                // Throws if this process was refused meanwhile, so that it opens no port and reports no health.
+                .thenRun(() -> refusal.getNow(""))
                 .thenCompose(waited -> listen(loop, tls))
                 .thenRun(health::start);
+    }
+
+    private CompletableFuture<Void> startIfAdmitted() {
+        return UpgradeStage.read(components.ports().metadata()).thenAccept(stage -> {
+            admission.stop();
+            try {
+                stage.requireDone();
+            } catch (IllegalArgumentException refused) {
+                refusal.completeExceptionally(refused);
+                return;
+            }
+            if (!stopping) {
+                components.firstToken().start();
+                processRole.start();
+            }
+        });
     }
 
     /** A mover often shares its machine with servers, and compiles all through its first batches. */
@@ -221,10 +224,7 @@ public final class ServerProcess {
     }
 
     private boolean isReady() {
-        return !stopping
-                && components.upgrade().hasReached(UpgradeStage.CONVERTED)
-                && components.firstToken().isChecked()
-                && processRole.isReady();
+        return !stopping && components.firstToken().isChecked() && processRole.isReady();
     }
 
     /** The lease goes last, as the last requests need it. If storage is away it lapses by itself. */

@@ -1,7 +1,6 @@
 package dev.decant.server;
 
 import dev.decant.mover.config.Settings;
-import dev.decant.operations.role.MoverPlugin;
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
 import dev.decant.server.http.Authorizer;
@@ -16,8 +15,6 @@ record SharedComponents(
         Settings settings,
         Ports ports,
         StoreClient store,
-        UpgradeWatch upgrade,
-        MoverPlugin moverPlugin,
         NodeMonitor nodes,
         Authorizer authorizer,
         FirstToken firstToken,

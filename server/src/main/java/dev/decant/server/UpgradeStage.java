@@ -1,31 +1,21 @@
 package dev.decant.server;
 
 import dev.decant.protocol.port.MetadataPartition;
-import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** How far {@code decant upgrade} has come. A cluster that it has never touched counts as {@link #DONE}. The greatest code wins. */
-public enum UpgradeStage implements Coded {
-    /** The cluster is founded, and its catalog may be half there. Nothing may be served from it. */
+/** How far {@code decant upgrade} of release 0.6.0 or earlier has brought a cluster from Cassandra. This release only reads it. */
+enum UpgradeStage implements Coded {
     BEGUN(1),
-    /** Servers may start, and use both stores. They take no operator's command, so that no view changes. */
     CONVERTED(2),
-    /** The earlier release is being shut out. There is no way back. */
     SHUTTING_OUT(3),
-    /** No server uses the old rings alone, and the catalog is whole. Movers may start, and copy each storage. */
     COPYING(4),
-    /** Nothing needs the old rings. */
+    /** Nothing needs Cassandra any more. A cluster that was never on Cassandra has no stage, and counts as done. */
     DONE(5),
-    /** An operator has gone back to the earlier release. This cluster will never serve. */
+    /** An operator has gone back to Cassandra. This cluster will never serve. */
     ABANDONED(6);
-
-    private static final MetadataPartition PARTITION = MetadataPartition.everywhere("upgrade");
-    private static final String KEY = "stage";
 
     private final int code;
 
@@ -38,30 +28,19 @@ public enum UpgradeStage implements Coded {
         return code;
     }
 
-    public boolean hasReached(UpgradeStage other) {
-        return this != ABANDONED && code >= other.code;
-    }
-
     /** As this site's quorum has it. */
-    public static CompletableFuture<Optional<UpgradeStage>> read(MetadataStore metadata) {
-        return of(metadata.read(PARTITION, KEY, 1));
+    static CompletableFuture<UpgradeStage> read(MetadataStore metadata) {
+        return metadata.read(MetadataPartition.everywhere("upgrade"), "stage", 1)
+                .thenApply(rows -> rows.isEmpty()
+                        ? DONE
+                        : RecordCodec.read(rows.get(0).value(), in -> in.code(UpgradeStage.class)));
     }
 
-    /** As any site's quorum has it. Afterwards all have it. */
-    public static CompletableFuture<Optional<UpgradeStage>> settle(MetadataStore metadata) {
-        return of(metadata.settle(PARTITION, KEY, 1));
-    }
-
-    public CompletableFuture<Void> record(MetadataStore metadata) {
-        return metadata.write(PARTITION, List.of(rowOf(this)));
-    }
-
-    private static MetadataRow rowOf(UpgradeStage stage) {
-        return new MetadataRow(KEY, stage.code, RecordCodec.out().code(stage).seal());
-    }
-
-    private static CompletableFuture<Optional<UpgradeStage>> of(CompletableFuture<List<MetadataRow>> read) {
-        return read.thenApply(rows ->
-                rows.stream().findFirst().map(row -> RecordCodec.read(row.value(), in -> in.code(UpgradeStage.class))));
+    /** This release cannot read Cassandra, so it would take a table that is still there for an empty one. */
+    void requireDone() {
+        Config.require(
+                this != ABANDONED,
+                "the upgrade of this cluster from Cassandra was abandoned: run the earlier release, and empty the new nodes");
+        Config.require(this == DONE, "the upgrade of this cluster from Cassandra has not ended. " + Config.BY_WAY_OF);
     }
 }

@@ -41,7 +41,7 @@ class ConfigTest {
     @Test
     void aFileForCassandraNamesTheUpgrade(@TempDir Path dir) throws IOException {
         Path file = Files.writeString(dir.resolve("config.json"), "{\"site\": \"a\", \"bulk\": true, \"storage\": {}}");
-        assertThatThrownBy(() -> Config.read(file)).hasMessageContaining("decant upgrade");
+        assertThatThrownBy(() -> Config.read(file)).hasMessageContainingAll("decant upgrade", "0.6.0");
     }
 
     @Test

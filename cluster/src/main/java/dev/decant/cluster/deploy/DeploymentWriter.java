@@ -16,6 +16,7 @@ import dev.decant.cluster.layout.StoreFiles;
 import dev.decant.cluster.layout.Template;
 import dev.decant.cluster.layout.Topology;
 import dev.decant.cluster.layout.WholeFile;
+import dev.decant.server.Config;
 import dev.decant.server.FoundingPlan;
 import dev.decant.storage.StorageMain;
 import java.io.IOException;
@@ -43,7 +44,6 @@ final class DeploymentWriter {
     private final Set<String> revokedTokens = new TreeSet<>();
     private final Path out;
     private final Path revocation;
-    private final Optional<EarlierRender> earlier;
     private final NodeNames names;
     private final ServiceNames serviceNames;
     private final List<ServiceProcess> leftOut;
@@ -78,21 +78,7 @@ final class DeploymentWriter {
         listed.ifPresent(this::requireSameCluster);
         Path secrets = this.out.resolve("secrets");
         this.revocation = secrets.resolve("token-revoked");
-        this.earlier = file.upgradeFrom() == null
-                ? Optional.empty()
-                : Optional.of(new EarlierRender(Path.of(file.upgradeFrom())));
-        boolean wasRevoked = isFirstTokenTakenOut(this.out);
-        if (earlier.isPresent()) {
-            earlier.get().requireFit(topology);
-            // Clients go on trusting the servers, and the first token stays what it was.
-            Path earlierSecrets = earlier.get().folder().resolve("secrets");
-            if (Files.isDirectory(earlierSecrets)) {
-                wasRevoked |= !Files.exists(this.out.resolve("cluster.json"))
-                        && isFirstTokenTakenOut(earlier.get().folder());
-                ClusterFolder.copyOnce(earlierSecrets, secrets);
-            }
-        }
-        wasRevoked |= Files.exists(revocation);
+        boolean wasRevoked = isFirstTokenTakenOut(this.out) || Files.exists(revocation);
         this.admitsFirstToken = requireNonNullElse(file.firstToken(), !wasRevoked);
         boolean isRevoked = wasRevoked || !admitsFirstToken;
         // A revoked token is replaced, so that no later mistake in the topology can bring that very one back.
@@ -114,9 +100,7 @@ final class DeploymentWriter {
     private static void requireThisStore(Path out) {
         Path listed = out.resolve("cluster.json");
         if (Files.exists(listed) && ClusterFile.read(listed).predatesTheStore()) {
-            throw new ClusterException(
-                    out
-                            + " was rendered for Cassandra. Render into a new folder, with upgradeFrom for decant upgrade: see docs/upgrading.md");
+            throw new ClusterException(out + " was rendered for Cassandra. " + Config.BY_WAY_OF);
         }
     }
 
@@ -240,7 +224,7 @@ final class DeploymentWriter {
         LaunchOptions launch = launch(service.name(), List.of(Path.of(paths.release(), "lib", "*")));
         ProcessFiles files = new ServiceFiles(
                         topology, credentials, service, admitsFirstToken, List.copyOf(revokedTokens))
-                .render(file.sizeOf(service), launch, MAIN, earlier.map(it -> it.ringsOf(service, launch.folder())));
+                .render(file.sizeOf(service), launch, MAIN);
         place(files, service.address(), service.name(), service.kind().toString(), service.port());
     }
 

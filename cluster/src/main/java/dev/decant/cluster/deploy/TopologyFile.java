@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstToken whether processes admit the first operator's token; null for as they were last rendered
  * @param sizes by the name of a ring, or {@code server} or {@code mover}
  * @param cluster the id that {@code decant init} printed, or null before that
- * @param upgradeFrom during an upgrade, the folder that the earlier release rendered
+ * @param upgradeFrom is refused. Release 0.6.0 took it during an upgrade from Cassandra
  * @param retired those of the sites that are given up
  */
 record TopologyFile(
@@ -134,6 +134,7 @@ record TopologyFile(
     }
 
     TopologyFile {
+        require(upgradeFrom == null, "upgradeFrom is for a cluster on Cassandra. " + Config.BY_WAY_OF);
         require(name != null && catalogRing != null, "give a name and a catalogRing");
         require(
                 placements != null && !placements.isEmpty() && !placements.containsValue(null),

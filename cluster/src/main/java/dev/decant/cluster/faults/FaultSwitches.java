@@ -116,7 +116,7 @@ public final class FaultSwitches {
         return get(BYTES + pair(fromSite, toSite));
     }
 
-    /** The first tier lies as in earlier releases, whose processes share this file during an upgrade. */
+    /** Processes of release 0.6.0 share this file during a rolling restart, so every slot must stay where they look for it. */
     private static int slotOf(int kind, int process) {
         return process / LoopbackAddresses.PER_TIER * SLOTS + kind + process % LoopbackAddresses.PER_TIER;
     }

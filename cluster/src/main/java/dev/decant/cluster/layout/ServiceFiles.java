@@ -1,6 +1,5 @@
 package dev.decant.cluster.layout;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.server.FoundingPlan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,12 +22,8 @@ public record ServiceFiles(
         this(topology, credentials, service, true, List.of());
     }
 
-    /**
-     * @param main takes {@code server|mover --config FILE}
-     * @param oldRings during an upgrade, the field {@code storage} of the earlier release
-     */
-    public ProcessFiles render(JvmSize jvm, LaunchOptions launch, String main, Optional<JsonNode> oldRings)
-            throws IOException {
+    /** @param main takes {@code server|mover --config FILE} */
+    public ProcessFiles render(JvmSize jvm, LaunchOptions launch, String main) throws IOException {
         ProcessFiles files = new ProcessFiles();
 
         StoreFiles store = new StoreFiles(topology, credentials);
@@ -41,7 +36,7 @@ public record ServiceFiles(
                 service.kind().toString(),
                 "--config",
                 launch.folder().resolve(CONFIG).toString());
-        return files.addJson(CONFIG, config(launch.folder(), oldRings)).command(jvm.options(), launch, main, arguments);
+        return files.addJson(CONFIG, config(launch.folder())).command(jvm.options(), launch, main, arguments);
     }
 
     /** The plan lists every node, which is too much to give to each of hundreds of servers. */
@@ -52,7 +47,7 @@ public record ServiceFiles(
                 .equals(Optional.of(service));
     }
 
-    public Map<String, Object> config(Path folder, Optional<JsonNode> oldRings) {
+    private Map<String, Object> config(Path folder) {
         String identity = folder.resolve(CertificateAuthority.IDENTITY).toString();
         Map<String, Object> config = new LinkedHashMap<>();
         config.put("name", service.name());
@@ -75,7 +70,6 @@ public record ServiceFiles(
         config.put("allowPlaintext", !credentials.secure());
 
         config.put("store", new StoreFiles(topology, credentials).accessOf(service, folder));
-        oldRings.ifPresent(storage -> config.put("storage", storage));
         return config;
     }
 }

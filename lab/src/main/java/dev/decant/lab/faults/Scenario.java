@@ -26,7 +26,6 @@ import dev.decant.lab.faults.scenario.SiteRetirement;
 import dev.decant.lab.faults.scenario.Soak;
 import dev.decant.lab.faults.scenario.SomeSites;
 import dev.decant.lab.faults.scenario.StrandedWrites;
-import dev.decant.lab.faults.scenario.Upgrade;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -46,7 +45,6 @@ public enum Scenario {
     WOKEN_MOVER(ScenarioClusterShape.RINGS, PausedProcesses::wokenMover),
     PAUSED_NODE(ScenarioClusterShape.REPLICAS, SilentNode::run),
     ROLLING_RESTART(ScenarioClusterShape.RINGS, CrashScenarios::rollingRestart),
-    UPGRADE(ScenarioClusterShape.LAST_RELEASE, Upgrade::run),
     EMPTY_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::empty),
     OLD_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::old),
     FULL_DISK(ScenarioClusterShape.REPLICAS, DiskScenarios::full),

@@ -2,7 +2,6 @@ package dev.decant.lab.faults;
 
 import dev.decant.cluster.ClusterShape;
 import java.time.Duration;
-import java.util.Optional;
 
 /** The clusters that scenarios run on. One with both replicas and rings would need 36 storage nodes. */
 public enum ScenarioClusterShape {
@@ -21,17 +20,10 @@ public enum ScenarioClusterShape {
     /** One ring, and a last site that the usual clients and checks leave out, so that it can be retired. */
     SPARE_SITE,
     /** Like {@link #REPLICAS}, for scenarios that leave it with more placements or sites than others expect. */
-    SITES,
-    /** Like {@link #REPLICAS}, but brought up by the release before this one. */
-    LAST_RELEASE;
+    SITES;
 
     /** In {@link #IMPATIENT}. */
     public static final Duration REPLACE_AFTER = Duration.ofSeconds(30);
-
-    /** Empty if this release brings the cluster up. */
-    Optional<EarlierRelease> release() {
-        return this == LAST_RELEASE ? Optional.of(new EarlierRelease("8daf97dd")) : Optional.empty();
-    }
 
     ClusterShape shape(ScenarioLength form) {
         ClusterShape shape =
@@ -43,8 +35,7 @@ public enum ScenarioClusterShape {
             shape.lease(Duration.ofSeconds(4));
         }
         return switch (this) {
-            case REPLICAS, SECURE, LAST_RELEASE ->
-                shape.nodes(3).sharedRing(true).secure(this == SECURE);
+            case REPLICAS, SECURE -> shape.nodes(3).sharedRing(true).secure(this == SECURE);
             case SITES -> shape.nodes(3).sharedRing(true).servers(form.of(1, 2)).movers(1);
             case RACKS ->
                 shape.sites(2)

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -54,13 +53,6 @@ public record ScenarioRunner(ScenarioLength form, Path dir, long seed, int soakM
         Scenario next = take(lane, waiting);
         while (next != null) {
             ScenarioClusterShape layout = next.layout;
-            Optional<EarlierRelease> missing = layout.release().filter(it -> !it.isInHistory());
-            if (missing.isPresent()) {
-                results.add(skipped(
-                        next, "it needs a checkout with commit " + missing.get().commit() + " in its history"));
-                next = take(lane, waiting);
-                continue;
-            }
             try (FaultCluster faultCluster = up(layout, dir.resolve("cluster-" + lane))) {
                 ScenarioResult result;
                 do {
@@ -82,9 +74,7 @@ public record ScenarioRunner(ScenarioLength form, Path dir, long seed, int soakM
 
     private FaultCluster up(ScenarioClusterShape layout, Path folder) {
         ClusterShape shape = layout.shape(form);
-        return new FaultCluster(
-                layout.release().map(it -> it.up(dir, folder, shape)).orElseGet(() -> LocalCluster.up(folder, shape)),
-                shape);
+        return new FaultCluster(LocalCluster.up(folder, shape), shape);
     }
 
     private ScenarioResult skipped(Scenario scenario, String why) {

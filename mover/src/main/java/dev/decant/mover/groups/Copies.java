@@ -15,7 +15,6 @@ import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
-import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Lineage;
@@ -39,11 +38,6 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     /** How the label of a pass begins that fills a shard which every site has lost. */
     static final String AFTER_LOSS = "lost-";
-
-    /** For a storage that no order opens, as its rows come from outside the store. */
-    public static CompletableFuture<Void> openEmpty(StoreClient store, String table, int incarnation, Storage storage) {
-        return open(new Replicas(store), new StorageOwners(store.metadata()), new Owner(table, incarnation), storage);
-    }
 
     CompletableFuture<Void> open(Owner owner, Storage storage) {
         return open(replicas, owners, owner, storage);

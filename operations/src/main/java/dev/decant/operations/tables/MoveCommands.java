@@ -113,17 +113,12 @@ public final class MoveCommands {
     /** By the time that a write would get, so that no single wrong clock collects young markers, or spares old ones. */
     private CompletableFuture<Order> withMarkerFloor(Order move) {
         Storage from = move.from().orElseThrow();
-        // An upgrade that is still copying the table knows nothing of floors.
         return move.terms()
                 .collect()
-                .map(age -> ports.rows()
-                        .requireMerging(from)
-                        .thenCompose(upgraded -> ports.rows().latest(from, Key.of(move.moveId())))
-                        .thenApply(latest -> {
-                            long now = LatestVersion.time(
-                                    latest.clocks(), ports.loop().wallMicros());
-                            return move.withMarkerFloor(Math.max(1, now - Math.min(now / 1000, age.toMillis()) * 1000));
-                        }))
+                .map(age -> ports.rows().latest(from, Key.of(move.moveId())).thenApply(latest -> {
+                    long now = LatestVersion.time(latest.clocks(), ports.loop().wallMicros());
+                    return move.withMarkerFloor(Math.max(1, now - Math.min(now / 1000, age.toMillis()) * 1000));
+                }))
                 .orElseGet(() -> CompletableFuture.completedFuture(move));
     }
 

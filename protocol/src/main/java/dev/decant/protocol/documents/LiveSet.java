@@ -121,11 +121,6 @@ public final class LiveSet {
                                 .thenApply(Optional::of));
     }
 
-    /** See {@link dev.decant.protocol.port.RowStore#requireMerging}. */
-    public CompletableFuture<?> requireMerging() {
-        return Async.map(storages, store::requireMerging);
-    }
-
     public CompletableFuture<?> write(Row row) {
         if (storages.size() == 1 || !Safeguard.WRITE_BOTH.holds()) {
             return store.write(storages.get(0), List.of(row));

@@ -53,8 +53,8 @@ public final class LossWatch {
     /** A silent server counts too, as it may only be paused. And one that has been forgotten may return. */
     private CompletableFuture<Void> readRoster() {
         return servers.read()
-                .thenAccept(all -> allTakeMarks = !ports.metadata().mayLackServers()
-                        && all.stream().allMatch(it -> it.run().endsWith(TAKES_MARKS)));
+                .thenAccept(all ->
+                        allTakeMarks = all.stream().allMatch(it -> it.run().endsWith(TAKES_MARKS)));
     }
 
     Version mark(Version version) {

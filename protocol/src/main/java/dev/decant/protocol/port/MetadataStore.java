@@ -47,11 +47,6 @@ public interface MetadataStore {
         return 0;
     }
 
-    /** Whether servers may run that are on the roster of another catalog alone, as amid an upgrade. */
-    default boolean mayLackServers() {
-        return false;
-    }
-
     /** The calls that this makes may share requests, at the price of a turn of the loop. */
     default void together(Runnable calls) {
         calls.run();

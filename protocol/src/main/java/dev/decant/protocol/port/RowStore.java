@@ -30,11 +30,6 @@ public interface RowStore {
         return this;
     }
 
-    /** Refuses while the storage is also on a store that cannot merge the rows of conditional writes, patches and deadlines. */
-    default CompletableFuture<Void> requireMerging(Storage storage) {
-        return CompletableFuture.completedFuture(null);
-    }
-
     /**
      * The start of a span that is not empty, deletion markers included. The page is no snapshot. It always ends beyond
      * the span's start, and may be short or empty. A page that is too large for the store fails, and the caller asks for less.

@@ -216,12 +216,9 @@ final class HttpExchange {
         if (listener.routes().isKnown(route)) {
             UnsupportedInputCheck.refuse(route, target, head.headers(), call.body());
         }
-        return listener.routes()
-                .throughGate(
-                        route,
-                        () -> route.isOperatorAction()
-                                ? listener.authorizer().answerOnRecord(this, call)
-                                : route.handler().answer(call));
+        return route.isOperatorAction()
+                ? listener.authorizer().answerOnRecord(this, call)
+                : route.handler().answer(call);
     }
 
     void confirmRate(long leastCost) {

@@ -1,7 +1,5 @@
 package dev.decant.server.http;
 
-import dev.decant.protocol.port.Unavailable;
-import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Role;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -9,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,25 +18,7 @@ public final class Routes {
     private final Route unknown =
             new Route(HttpMethod.GET, "/unknown", Role.READER, this::refuseUnknown).checkingPrefixItself();
 
-    /** What an upgrade changes about the calls that need a token. */
-    public interface Gate {
-        /** Throws if the call must not be answered just now. */
-        default void admit(boolean isOperatorAction) {}
-
-        /** Whether another server of this site may have taken an order that this one cannot see yet. */
-        default boolean mayLackOrders() {
-            return false;
-        }
-    }
-
-    private final Gate gate;
-
     public Routes(List<RouteGroup> groups) {
-        this(groups, new Gate() {});
-    }
-
-    public Routes(List<RouteGroup> groups, Gate gate) {
-        this.gate = gate;
         groups.forEach(group -> group.addTo(this));
     }
 
@@ -87,24 +66,6 @@ public final class Routes {
             }
         }
         return unknown;
-    }
-
-    /** No table that is ready can be missing, so an answer about one document always stands. */
-    CompletableFuture<Reply> throughGate(Route route, Supplier<CompletableFuture<Reply>> answer) {
-        if (route.role() == null) {
-            return answer.get();
-        }
-        gate.admit(route.isOperatorAction());
-        if (!gate.mayLackOrders() || route.lane() == Route.Lane.DOCUMENT || route == unknown) {
-            return answer.get();
-        }
-        return Async.call(answer)
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        Problem.of(failure).status() == 404
-                                ? new Unavailable(
-                                        "until decant upgrade has shut out the earlier release, only its servers can tell: "
-                                                + Async.cause(failure).getMessage())
-                                : failure));
     }
 
     boolean isKnown(Route route) {

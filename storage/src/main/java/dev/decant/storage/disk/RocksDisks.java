@@ -94,9 +94,9 @@ public final class RocksDisks implements Disks, AutoCloseable {
     public static void refuseOldFolder(Path folder) {
         if (Stream.of("commitlog", "data/system_schema", "system_schema")
                 .anyMatch(it -> Files.exists(folder.resolve(it)))) {
-            throw Failures.foreign(
-                    folder + " is the folder of a node on Cassandra, whose files this node cannot read."
-                            + " Leave it to that node, give this one an empty folder, and move the tables with `decant upgrade`");
+            throw Failures.foreign(folder + " is the folder of a node on Cassandra, whose files this node cannot read."
+                    + " Leave it to that node, give this one an empty folder, and move the tables with `decant upgrade`"
+                    + " of release 0.6.0 (commit 1827d500)");
         }
     }
 
