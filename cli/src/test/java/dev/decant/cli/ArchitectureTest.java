@@ -61,7 +61,7 @@ class ArchitectureTest {
 
     @ParameterizedTest(name = "in {0}: {1}")
     @CsvSource(delimiter = '|', textBlock = """
-            protocol   | row port support catalog sites lease documents rounds move
+            protocol   | row level port support catalog sites lease documents rounds move
             store      | format port call quorum replica catalog transfer host
             mover      | config capacity catalog membership pacing copy groups nodes agreement schedule
             operations | plan tables batch feeds role

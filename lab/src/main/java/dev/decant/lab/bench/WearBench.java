@@ -84,8 +84,14 @@ final class WearBench implements Callable<Integer> {
     private Loads time(Testbed bed) {
         try (SiteStore site =
                 SiteStore.open(bed.cluster(), bed.cluster().sites().get(0))) {
-            Ports ports =
-                    new Ports(site.loop(), site.store().metadata(), null, null, null, (event, subject, detail) -> {});
+            Ports ports = new Ports(
+                    site.loop(),
+                    site.store().metadata(),
+                    null,
+                    null,
+                    null,
+                    (event, subject, detail) -> {},
+                    site.store().level());
             Catalog catalog = new Catalog(ports, Limits.STANDARD);
             List<Histogram> micros = List.of(new Histogram(2), new Histogram(2));
             for (int load = -LOADS; load < LOADS; load++) {

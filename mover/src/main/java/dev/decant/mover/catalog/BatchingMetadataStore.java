@@ -27,7 +27,8 @@ public final class BatchingMetadataStore implements MetadataStore {
     /** Not for leases, nor for anything else that a client's request waits for. */
     public static Ports over(Ports ports, BatchingDelay batchingDelay) {
         MetadataStore batching = new BatchingMetadataStore(ports.loop(), ports.metadata(), batchingDelay);
-        return new Ports(ports.loop(), batching, ports.rows(), ports.capacity(), ports.wakeup(), ports.events());
+        return new Ports(
+                ports.loop(), batching, ports.rows(), ports.capacity(), ports.wakeup(), ports.events(), ports.level());
     }
 
     @Override

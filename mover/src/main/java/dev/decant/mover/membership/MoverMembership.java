@@ -2,6 +2,7 @@ package dev.decant.mover.membership;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.lease.HeartbeatTable;
+import dev.decant.protocol.lease.Runs;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Ports;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  */
 public final class MoverMembership {
 
-    public static final MetadataPartition PARTITION = MetadataPartition.ofSite("movers");
+    public static final MetadataPartition PARTITION = Runs.Kind.MOVER.partition();
 
     /** Ends the run of a mover that tells a purged stray from a table's copy. */
     public static final String KNOWS_STRAYS = "s";

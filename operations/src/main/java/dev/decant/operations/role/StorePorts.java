@@ -18,6 +18,7 @@ public final class StorePorts {
                 new GroupRows(store),
                 new GroupCapacity(store, new Seatings(store)::of),
                 wakeup,
-                store.events());
+                store.events(),
+                store.level());
     }
 }

@@ -12,7 +12,6 @@ import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,11 +35,6 @@ public final class HeartbeatTable {
         this.ports = ports;
         this.limits = limits;
         this.partition = partition;
-    }
-
-    /** A new run for each start: a counter that began again would hide behind the old one. */
-    public static String newRun(Ports ports, String name) {
-        return name + "@" + HexFormat.of().toHexDigits(ports.loop().random().nextLong());
     }
 
     public static String nameOf(String run) {

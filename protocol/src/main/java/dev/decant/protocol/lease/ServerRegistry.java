@@ -32,7 +32,7 @@ public final class ServerRegistry {
         }
     }
 
-    public static final MetadataPartition PARTITION = MetadataPartition.ofSite("roster");
+    public static final MetadataPartition PARTITION = Runs.Kind.SERVER.partition();
 
     private final HeartbeatTable runs;
 

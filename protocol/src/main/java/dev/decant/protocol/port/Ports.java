@@ -1,5 +1,7 @@
 package dev.decant.protocol.port;
 
+import dev.decant.protocol.level.ClusterLevel;
+
 /** The world as one process meets it. */
 public record Ports(
         ProtocolLoop loop,
@@ -7,4 +9,5 @@ public record Ports(
         RowStore rows,
         Capacity capacity,
         WakeupChannel wakeup,
-        EventListener events) {}
+        EventListener events,
+        ClusterLevel level) {}

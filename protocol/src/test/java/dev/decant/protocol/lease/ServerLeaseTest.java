@@ -38,7 +38,7 @@ class ServerLeaseTest {
 
     ServerLeaseTest() {
         Outside outside = new Outside();
-        Ports ports = new Ports(outside, outside, null, null, outside, (event, subject, detail) -> {});
+        Ports ports = new Ports(outside, outside, null, null, outside, (event, subject, detail) -> {}, null);
         ProtocolLimits limits = new ProtocolLimits() {};
         lease = new ServerLease(
                 ports,

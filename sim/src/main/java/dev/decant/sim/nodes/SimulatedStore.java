@@ -7,6 +7,7 @@ import dev.decant.mover.config.Placement;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.StorePorts;
 import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.level.Release;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -78,6 +79,7 @@ public final class SimulatedStore extends Backend {
     private final Set<String> fenced = new HashSet<>();
     private final Function<Machine, EventListener> events;
     private long aheadMicros;
+    private Release founding = Release.THIS;
 
     /** The last site, if the cluster is founded without it. */
     private int latecomer = -1;
@@ -108,6 +110,11 @@ public final class SimulatedStore extends Backend {
         latecomer = sites.size() - 1;
     }
 
+    /** Before {@link #found}. The cluster begins as one that release 0.6.0 has made. */
+    public void foundAtOldLevel() {
+        founding = Release.UNTOLD;
+    }
+
     public List<String> founders() {
         return latecomer < 0 ? sites : sites.subList(0, latecomer);
     }
@@ -131,7 +138,8 @@ public final class SimulatedStore extends Backend {
     /** As {@code decant init} does. */
     public CompletableFuture<?> found() {
         Machine founder = new Machine("init", 0, timeline(), random(), trace());
-        return new ClusterFounder(client(founder, network.endpoint(founder), events.apply(founder)))
+        return new ClusterFounder(
+                        client(founder, network.endpoint(founder), events.apply(founder), shape.lease(), founding))
                 .found(
                         founders(),
                         nodes.stream()
@@ -173,7 +181,7 @@ public final class SimulatedStore extends Backend {
 
     public Connection connect(Machine machine, WakeupChannel wakeups, EventListener listener, Duration lease) {
         SimulatedNetwork.Endpoint endpoint = network.endpoint(machine);
-        StoreClient client = client(machine, endpoint, listener, lease);
+        StoreClient client = client(machine, endpoint, listener, lease, Release.THIS);
         return new Connection(
                 client, new WatchedPorts(this, machine, endpoint, StorePorts.of(client, wakeups)).ports());
     }
@@ -398,19 +406,21 @@ public final class SimulatedStore extends Backend {
     }
 
     StoreAccess accessOfNodeIn(String site) {
-        return access(site, sites, shape.lease());
+        return access(site, sites, shape.lease(), Release.THIS);
     }
 
     private StoreClient client(Machine machine, Network endpoint, EventListener listener) {
-        return client(machine, endpoint, listener, shape.lease());
+        return client(machine, endpoint, listener, shape.lease(), Release.THIS);
     }
 
-    private StoreClient client(Machine machine, Network endpoint, EventListener listener, Duration lease) {
+    private StoreClient client(
+            Machine machine, Network endpoint, EventListener listener, Duration lease, Release release) {
         String site = sites.get(machine.site());
-        return new StoreClient(machine, endpoint, listener, access(site, List.of(site), lease), shape.limits());
+        return new StoreClient(
+                machine, endpoint, listener, access(site, List.of(site), lease, release), shape.limits());
     }
 
-    private StoreAccess access(String site, List<String> seedSites, Duration lease) {
+    private StoreAccess access(String site, List<String> seedSites, Duration lease, Release release) {
         int first = requireNonNull(shape.rings().get(CATALOG));
         List<String> seeds = seedSites.stream()
                 .flatMap(it -> IntStream.rangeClosed(
@@ -420,6 +430,6 @@ public final class SimulatedStore extends Backend {
                                         nodesOf(CATALOG, sites.indexOf(it)).size()))
                         .mapToObj(number -> it + "-" + CATALOG + number))
                 .toList();
-        return new StoreAccess(site, seeds, 0, lease);
+        return new StoreAccess(site, seeds, 0, lease, List.of(), release);
     }
 }

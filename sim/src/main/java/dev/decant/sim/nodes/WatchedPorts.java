@@ -37,7 +37,7 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     private static final long REFUSAL_NANOS = 20_000_000;
 
     Ports ports() {
-        return new Ports(real.loop(), this, this, real.capacity(), real.wakeup(), real.events());
+        return new Ports(real.loop(), this, this, real.capacity(), real.wakeup(), real.events(), real.level());
     }
 
     @Override
@@ -96,7 +96,8 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
                         real.rows().owing(owed),
                         real.capacity(),
                         real.wakeup(),
-                        real.events()));
+                        real.events(),
+                        real.level()));
     }
 
     @Override

@@ -33,6 +33,9 @@ record StoryWorld(
         if (deploy.has("without-last")) {
             world.nodes().leaveOutLastSite();
         }
+        if (deploy.has("old-level")) {
+            world.nodes().foundAtOldLevel();
+        }
         world.found();
 
         Limits limits = new StoryLimits(

@@ -78,7 +78,9 @@ public final class NodeCalls {
             @Tag(1) NodeRef node,
             @Tag(2) Optional<Charter> charter,
             @Tag(3) boolean isSure,
-            @Tag(4) Start start) {}
+            @Tag(4) Start start,
+            @Tag(64) String release,
+            @Tag(65) int knownLevel) {}
 
     /** @param id random, and drawn anew at each start of a node */
     public record Start(@Tag(1) long id) {}

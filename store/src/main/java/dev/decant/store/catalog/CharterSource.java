@@ -111,7 +111,9 @@ public final class CharterSource {
             throw new Unavailable("the cluster has no site %s, only %s: run decant site add"
                     .formatted(access.site(), String.join(", ", charter.sites())));
         }
+        requireKnown(charter.floor());
         known = known.or(() -> Optional.of(charter));
+        learnFloor(charter.floor());
         learnSites(charter);
         learnHolders(charter.successors());
         return learn(charter.fences());
@@ -122,6 +124,21 @@ public final class CharterSource {
             known = known.map(it -> it.with(fences));
         }
         return known.orElseThrow();
+    }
+
+    /** From now on this process has nothing to do with programs that do not know that level. */
+    public void learnFloor(int floor) {
+        if (known.isPresent() && floor > known.get().floor()) {
+            requireKnown(floor);
+            known = known.map(it -> it.withFloor(floor));
+        }
+    }
+
+    private void requireKnown(int floor) {
+        if (!access.release().knows(floor)) {
+            throw new Unavailable(
+                    Charter.needsLaterRelease(floor, access.release().level()));
+        }
     }
 
     public void learnHolders(List<Holder> holders) {

@@ -1,7 +1,9 @@
 package dev.decant.store.catalog;
 
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Call;
@@ -219,7 +221,9 @@ public final class Founder {
         for (int number = 0; number < sites.size(); number++) {
             catalogs.addAll(planner.planOwn(number, sites.get(number)));
         }
-        return new Charter(store.loop().random().nextLong(1, Long.MAX_VALUE), sites, catalogs, List.of());
+        int level =
+                Coded.of(FormatLevel.class, store.access().release().level()).field();
+        return new Charter(store.loop().random().nextLong(1, Long.MAX_VALUE), sites, catalogs, List.of(), level, level);
     }
 
     /** Replicas that have just been named refuse all calls until they have joined. */

@@ -22,6 +22,7 @@ public final class StoreClient {
     private final CharterSource charters;
     private final Directory directory;
     private final CatalogHolders catalogHolders = new CatalogHolders(this);
+    private final StoreLevel level = new StoreLevel(this);
     private final Quorums quorums;
     private final QuorumRows rows;
     private final CatalogStore catalog;
@@ -36,7 +37,7 @@ public final class StoreClient {
         this.charters = new CharterSource(network, access, limits.callTimeout());
         this.directory = new Directory(
                 loop, charters, catalogHolders, this::metadata, new Hosts(loop, access, charters, this::catalog));
-        this.quorums = new Quorums(loop, charters.peers(), directory, limits);
+        this.quorums = new Quorums(loop, charters.peers(), directory, limits, level);
         this.rows = new QuorumRows(loop, quorums, limits);
         this.catalog = new CatalogStore(loop, quorums, rows, charters, limits);
         this.ballots = new BallotGroups(loop, quorums, charters, limits);
@@ -68,6 +69,10 @@ public final class StoreClient {
 
     public CatalogHolders catalogHolders() {
         return catalogHolders;
+    }
+
+    public StoreLevel level() {
+        return level;
     }
 
     public NodeRegister nodes() {

@@ -1,5 +1,6 @@
 package dev.decant.store.format;
 
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +13,18 @@ import java.util.stream.Stream;
  * @param cluster random, not 0, and made once, by {@code decant init}
  * @param sites all that there have ever been. A site's index is its permanent number
  * @param catalogs the group that all sites share, and each site's own, with its ballot groups
+ * @param foundedAt the {@linkplain FormatLevel#field field} of the format level that the cluster began with
+ * @param floor that of the level which a program must know, or nodes refuse its calls. It rises before the cluster's level does.
+ *     Release 0.6.0 cannot read a charter that has one, so its nodes cannot open a folder whose note has it
  */
 public record Charter(
         @Tag(1) long cluster,
         @Tag(2) List<String> sites,
         @Tag(3) List<Group> catalogs,
-        @Tag(4) List<Fence> fences) {
-    /** The number of the format of a node's folder, its calls and its catalog. It only rises. */
+        @Tag(4) List<Fence> fences,
+        @Tag(5) int foundedAt,
+        @Tag(6) int floor) {
+    /** The layout of a node's folders, which their files {@code identity} name. What lies in them goes by the {@link FormatLevel}. */
     public static final int FORMAT = 3;
 
     /**
@@ -26,6 +32,21 @@ public record Charter(
      * retired together could come to shut out the other.
      */
     public record Fence(@Tag(1) List<String> sites) {}
+
+    /** A part of a charter, which says nothing of levels. */
+    public Charter(long cluster, List<String> sites, List<Group> catalogs, List<Fence> fences) {
+        this(cluster, sites, catalogs, fences, 0, 0);
+    }
+
+    /** Why a program that knows no level above {@code known} is refused. */
+    public static String needsLaterRelease(int floor, int known) {
+        return "the cluster needs format level %d, and this program knows none above %d: run a later release"
+                .formatted(floor, known);
+    }
+
+    public Charter withFloor(int higher) {
+        return new Charter(cluster, sites, catalogs, fences, foundedAt, higher);
+    }
 
     public long catalogOf(String site) {
         return Group.catalogOfSite(numberOf(site));
@@ -60,7 +81,12 @@ public record Charter(
         Stream.concat(catalogs.stream(), other.catalogs.stream())
                 .forEach(it -> all.merge(it.id(), it, (own, theirs) -> own.merge(theirs.holders())));
         return new Charter(
-                cluster, other.sites.size() > sites.size() ? other.sites : sites, List.copyOf(all.values()), fences);
+                cluster,
+                other.sites.size() > sites.size() ? other.sites : sites,
+                List.copyOf(all.values()),
+                fences,
+                foundedAt,
+                floor);
     }
 
     public boolean isFenced(String site, String seenFrom) {
@@ -84,7 +110,9 @@ public record Charter(
                 cluster,
                 sites,
                 catalogs,
-                Stream.concat(fences.stream(), more.stream()).distinct().toList());
+                Stream.concat(fences.stream(), more.stream()).distinct().toList(),
+                foundedAt,
+                floor);
     }
 
     /** The holders that have been named since their groups were made. */
@@ -106,6 +134,8 @@ public record Charter(
                                         && group.sites().contains(it.site()))
                                 .toList()))
                         .toList(),
-                fences);
+                fences,
+                foundedAt,
+                floor);
     }
 }

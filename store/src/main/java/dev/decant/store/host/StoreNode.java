@@ -52,12 +52,14 @@ public final class StoreNode implements Network.Service {
     private final PeriodicTask learning;
     private final PeriodicTask renewing;
     private final PeriodicTask calling;
+    private final PeriodicTask levelling;
     private final long startedAt;
     private Optional<NodeNote> noted;
     private CompletableFuture<Void> noting = Async.done();
     private String unlearnt = "its first look at the catalog";
     private long lastHurried;
     private long lastSpread;
+    private int notedLevel;
     private boolean isRemoved;
     private boolean wasToldToGoOn;
     private boolean hasSeenFounding;
@@ -95,8 +97,13 @@ public final class StoreNode implements Network.Service {
         this.dispatcher = new Dispatcher(self, store.charters(), access.lease(), own, this::find, ports.events());
         own.on(
                 NodeCalls.GREET,
-                (site, nothing) -> CompletableFuture.completedFuture(
-                        new NodeCalls.Greeting(self, store.charters().known(), lease.isSure(), start)));
+                (site, nothing) -> CompletableFuture.completedFuture(new NodeCalls.Greeting(
+                        self,
+                        store.charters().known(),
+                        lease.isSure(),
+                        start,
+                        access.release().name(),
+                        access.release().level())));
         own.on(NodeCalls.WITNESSED, (site, greeted) -> {
             hasSeenFounding |= greeted.equals(start);
             return CompletableFuture.completedFuture(Call.NOTHING);
@@ -119,7 +126,9 @@ public final class StoreNode implements Network.Service {
         this.rollCall = new RollCall(store, self, () -> List.copyOf(hosted.values()));
         new Witness(ports, self.name(), limits.rollCallEvery()).serve(own);
         this.calling = new PeriodicTask(ports.loop(), ports.events(), limits::rollCallEvery, rollCall::round);
+        this.levelling = store.level().routine();
         noted.ifPresent(this::recall);
+        store.level().keepBy(notedLevel, this::noteLevel);
     }
 
     private void recall(NodeNote note) {
@@ -130,7 +139,12 @@ public final class StoreNode implements Network.Service {
                     "the data folder belongs to node %s of cluster %016x: give this node its own, or an empty one"
                             .formatted(note.node(), note.charter().cluster()));
         }
+        if (!store.access().release().knows(note.charter().floor())) {
+            throw new IllegalArgumentException(Charter.needsLaterRelease(
+                    note.charter().floor(), store.access().release().level()));
+        }
         store.charters().adopt(note.charter());
+        notedLevel = note.level();
         isRemoved = note.isRemoved();
     }
 
@@ -138,6 +152,7 @@ public final class StoreNode implements Network.Service {
         learning.start();
         renewing.start();
         calling.start();
+        levelling.start();
         noted.ifPresent(note -> note.groups().forEach(this::host));
     }
 
@@ -151,6 +166,7 @@ public final class StoreNode implements Network.Service {
         replaced.stop();
         renewing.stop();
         calling.stop();
+        levelling.stop();
         return Async.map(List.copyOf(hosted.values()), it -> it.replica().stop())
                 .thenAccept(stopped -> {});
     }
@@ -385,6 +401,11 @@ public final class StoreNode implements Network.Service {
                         List.copyOf(hosted.values()), it -> it.replica().drain()));
     }
 
+    private CompletableFuture<Void> noteLevel(int level) {
+        notedLevel = Math.max(notedLevel, level);
+        return keepNote();
+    }
+
     private CompletableFuture<Void> keepNote() {
         return keepNote(isNoteWhole());
     }
@@ -400,7 +421,8 @@ public final class StoreNode implements Network.Service {
                                 && (hosted.containsKey(it.id()) || mayHaveFolder(group, it))))
                 .distinct()
                 .toList();
-        NodeNote note = new NodeNote(self.name(), store.charters().known().orElseThrow(), groups, isWhole, isRemoved);
+        NodeNote note = new NodeNote(
+                self.name(), store.charters().known().orElseThrow(), groups, isWhole, isRemoved, notedLevel);
         if (!noted.equals(Optional.of(note)) || noting.isCompletedExceptionally()) {
             noted = Optional.of(note);
             noting = ports.disks().keepNote(Tagged.encode(note));

@@ -1,5 +1,6 @@
 package dev.decant.store.quorum;
 
+import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
@@ -35,6 +36,7 @@ public final class Quorums {
 
     private final ProtocolLoop loop;
     private final Peers peers;
+    private final ClusterLevel level;
     private final PatientCalls patient;
     private final GroupViews groups;
     private final StoreLimits limits;
@@ -52,7 +54,8 @@ public final class Quorums {
     /** The nodes that have answered nothing since a hedge past them was put off. */
     private final Map<String, Long> unheardSince = new HashMap<>();
 
-    public Quorums(ProtocolLoop loop, Peers peers, GroupViews groups, StoreLimits limits) {
+    public Quorums(ProtocolLoop loop, Peers peers, GroupViews groups, StoreLimits limits, ClusterLevel level) {
+        this.level = level;
         this.loop = loop;
         this.peers = peers;
         this.patient = new PatientCalls(loop, peers, limits);
@@ -71,6 +74,10 @@ public final class Quorums {
     /** See {@link MissedTime}. It counts a quorum's answers before the caller gets them. */
     public long missedNanos() {
         return time.missedNanos();
+    }
+
+    public ClusterLevel level() {
+        return level;
     }
 
     public Peers peers() {

@@ -9,6 +9,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.row.Version;
+import dev.decant.store.LatestLevel;
 import dev.decant.store.call.AnswerHead;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Peers;
@@ -50,7 +51,7 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
     private final List<Runnable> timers = new ArrayList<>();
     private final QuorumRows rows = new QuorumRows(
             this,
-            new Quorums(this, new Peers(this, "east", Optional::empty), this, StoreLimits.STANDARD),
+            new Quorums(this, new Peers(this, "east", Optional::empty), this, StoreLimits.STANDARD, new LatestLevel()),
             StoreLimits.STANDARD);
     private final List<Holder> successors = new ArrayList<>();
     private long now;

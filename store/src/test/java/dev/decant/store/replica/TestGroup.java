@@ -12,6 +12,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.Bugs;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.LatestLevel;
 import dev.decant.store.call.AnswerHead;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
@@ -135,7 +136,11 @@ final class TestGroup implements GroupViews {
     Quorums client(String site, UnaryOperator<Network> tap) {
         ProtocolLoop process = loop.of(() -> true);
         return new Quorums(
-                process, new Peers(tap.apply(network(process, () -> false)), site, Optional::empty), this, limits);
+                process,
+                new Peers(tap.apply(network(process, () -> false)), site, Optional::empty),
+                this,
+                limits,
+                new LatestLevel());
     }
 
     CompletableFuture<?> write(String site, List<Row> rows) {
@@ -262,7 +267,12 @@ final class TestGroup implements GroupViews {
                     new NodePorts(process, network, disk, disk, TestGroup.this::record),
                     limits,
                     room.get(),
-                    new Quorums(process, new Peers(network, self.site(), Optional::empty), TestGroup.this, limits),
+                    new Quorums(
+                            process,
+                            new Peers(network, self.site(), Optional::empty),
+                            TestGroup.this,
+                            limits,
+                            new LatestLevel()),
                     this,
                     (to, from, shard, isUrgent) -> {
                         CompletableFuture<Void> copied = mayCopy ? copy(to, from, shard) : new CompletableFuture<>();

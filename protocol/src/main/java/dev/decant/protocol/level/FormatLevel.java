@@ -1,0 +1,38 @@
+package dev.decant.protocol.level;
+
+import dev.decant.protocol.row.Coded;
+
+/**
+ * What the processes of a cluster may write and send. A new record, field or call is used only from its level on, so that programs
+ * of the release before can run beside this one until the level rises. To add a level, add a constant and make it {@link #LATEST}.
+ */
+public enum FormatLevel implements Coded {
+    /** What release 0.6.0 reads. That release knows no levels, so this one is never stored or sent. */
+    V3(3),
+    /** What release 0.7.0 has added. */
+    V4(4);
+
+    public static final FormatLevel OLDEST = V3;
+    public static final FormatLevel LATEST = V4;
+
+    private final int code;
+
+    FormatLevel(int code) {
+        this.code = code;
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
+
+    /** The value of a field that holds this level. It is zero for the oldest, because a zero field is left out. */
+    public int field() {
+        return this == OLDEST ? 0 : code;
+    }
+
+    /** The number of the level in such a field, which may be one that this release does not know. */
+    public static int numberIn(int field) {
+        return Math.max(field, OLDEST.code);
+    }
+}
