@@ -124,6 +124,15 @@ public final class SimulatedStore extends Backend {
         return site == latecomer && !hasLatecomerJoined;
     }
 
+    /** Whether the site was left out, and no disk of the catalog has its part of the charter, so that its nodes can find no cluster. */
+    public boolean isInNoCharter(int site) {
+        return site == latecomer
+                && IntStream.range(0, sites.size())
+                        .boxed()
+                        .flatMap(it -> visible(it, MetadataPartition.everywhere("fences")).stream())
+                        .noneMatch(line -> line.key().equals("+" + sites.get(site)));
+    }
+
     public void latecomerJoins() {
         hasLatecomerJoined = true;
     }
@@ -258,7 +267,7 @@ public final class SimulatedStore extends Backend {
                 .orElse("");
     }
 
-    private boolean isListedAsRemoved(SimulatedNode node) {
+    boolean isListedAsRemoved(SimulatedNode node) {
         return visible(node.site(), MetadataPartition.everywhere("standings")).stream()
                 .anyMatch(line -> line.key().equals(node.self().name())
                         && Tagged.decode(Standing.class, line.value()).stage().isRemoved());

@@ -17,10 +17,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The few things that the store leaves to a person. Each is done only in the state that calls for it, so a run that needs more is stuck. */
 public final class StoreOperator {
@@ -73,12 +75,17 @@ public final class StoreOperator {
                                 || out.stream().anyMatch(it -> it.node().isDead()))) {
                     out.forEach(it -> it.node().revive());
                 } else {
-                    provideSpares(trio);
+                    provideSpares(trio.members().get(0).node());
                     waiting.add(trio.site());
                 }
-            } else if (lacksWitnesses(trio)) {
-                provideSpares(trio);
-                waiting.add(trio.site());
+            }
+            // The group may be on no disk of some site, so every site is looked at from those in which it is.
+            for (int site = 0; site < store.sites().size(); site++) {
+                Optional<SimulatedNode> dead = deadFounderOf(store.trios().of(trio.group(), site));
+                if (dead.isPresent()) {
+                    provideSpares(dead.get());
+                    waiting.add(site);
+                }
             }
             if (trio.isBroken() && hasDeadNodeElsewhere(trio)) {
                 trio.members()
@@ -101,7 +108,18 @@ public final class StoreOperator {
 
     private boolean hasNeedlessStall(int site) {
         return store.trios().all().stream()
-                .anyMatch(it -> it.site() == site && it.votingSeats().count() < 2 && it.needsNoOperator());
+                .anyMatch(it -> it.site() == site
+                        && it.votingSeats().count() < 2
+                        && it.needsNoOperator()
+                        && !awaitsTheCatalog(it));
+    }
+
+    /** A successor that has ended its predecessor's vote cannot begin its own until the catalog has noted that. */
+    private boolean awaitsTheCatalog(Trio trio) {
+        Trio catalog = store.trios().of(Group.CATALOG, trio.site());
+        return !Group.isCatalog(trio.group())
+                && catalog.waitsForTheDead(true)
+                && trio.members().stream().anyMatch(it -> !it.isAdmitted() && !trio.isSuperseded(it));
     }
 
     private boolean hasDeadNodeElsewhere(Trio trio) {
@@ -116,25 +134,29 @@ public final class StoreOperator {
         return !store.isFenced(trio.site()) || Group.isCatalog(trio.group());
     }
 
-    /** A group was founded on removed nodes that never heard of it, and too few of its replicas are left to show that. */
-    private boolean lacksWitnesses(Trio trio) {
+    /** One of the dead nodes on which a group was founded, if too few of its replicas are left to show that they never heard of it. */
+    private Optional<SimulatedNode> deadFounderOf(Trio trio) {
         if (trio.hasVoted() || store.isFenced(trio.site())) {
-            return false;
+            return Optional.empty();
         }
         String site = store.sites().get(trio.site());
-        return store.founding(trio.site(), Group.nameOf(trio.group())).anyMatch(group -> {
-            List<Holder> first = group.latestIn(site);
-            long living = first.stream()
-                    .filter(it -> !store.node(it.node().name()).isDead())
-                    .count();
-            return living < Math.min(2, first.size());
-        });
+        return store.founding(trio.site(), Group.nameOf(trio.group()))
+                .flatMap(group -> {
+                    List<Holder> first = group.latestIn(site);
+                    List<SimulatedNode> dead = first.stream()
+                            .map(it -> store.node(it.node().name()))
+                            .filter(SimulatedNode::isDead)
+                            .toList();
+                    return first.size() - dead.size() < Math.min(2, first.size()) ? dead.stream() : Stream.empty();
+                })
+                .findFirst();
     }
 
-    private void provideSpares(Trio trio) {
-        NodeRef any = trio.members().get(0).node().self();
-        List<SimulatedNode> living = store.nodesOf(any.ring(), trio.site()).stream()
-                .filter(it -> !it.isOut())
+    /** A removed node that has lost its disk does not know of its removal, but the operator does, and the store refuses it as a spare. */
+    private void provideSpares(SimulatedNode ofTheRing) {
+        NodeRef any = ofTheRing.self();
+        List<SimulatedNode> living = store.nodesOf(any.ring(), ofTheRing.site()).stream()
+                .filter(it -> !it.isOut() && !store.isListedAsRemoved(it))
                 .toList();
         unlisted.addAll(living);
         for (int count = living.size(); count < Group.FULL_SEATS; count++) {

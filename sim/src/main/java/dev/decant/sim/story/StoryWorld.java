@@ -58,7 +58,7 @@ record StoryWorld(
                 deploy.number("log-bytes", Integer.MAX_VALUE),
                 deploy.number("file-bytes", StoreLimits.STANDARD.leastFileBytes()),
                 deploy.number("page-bytes", StoreLimits.STANDARD.pageBytes()));
-        SimulatedStore.Shape usual = SimulatedStore.Shape.of(Group.FULL_SEATS, limits);
+        SimulatedStore.Shape usual = SimulatedStore.Shape.of(deploy.number("nodes", Group.FULL_SEATS), limits);
         Duration lease = deploy.duration("node-lease", usual.lease());
         return new World(seed, sites, new SimulatedStore.Shape(usual.rings(), lease, limits));
     }
