@@ -40,14 +40,12 @@ record MeasuredPeriod(double seconds, Map<String, Double> cpuSeconds, long cross
 
     @Override
     public String toString() {
-        return "%.1f s, %.1f cores, p99 ms %.1f/%.1f (moving %.1f/%.1f)%s"
+        return "%.1f s, %.1f cores, p99 ms %.1f/%.1f%s"
                 .formatted(
                         seconds,
                         totalCpuSeconds() / seconds,
                         stats.reads().millisAt(99),
                         stats.writes().millisAt(99),
-                        stats.moving().reads().millisAt(99),
-                        stats.moving().writes().millisAt(99),
                         stats.failed() == 0 ? "" : ", failed: " + stats.failures());
     }
 }

@@ -1,16 +1,14 @@
 package dev.decant.lab.bench;
 
-import static java.util.stream.Collectors.toSet;
-
-import dev.decant.client.DecantClient;
 import dev.decant.lab.bench.Workload.PlannedMove;
 import dev.decant.lab.history.Table;
+import dev.decant.lab.rig.LocalRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +21,7 @@ final class MoveBench implements Callable<Integer> {
     private static final int SMALL_TABLES = 20;
     private static final int SMALL_DOCS = 1_000;
     private static final double WARM_UP_SHARE = 0.15;
+    private static final int MOST_BATCHES_IN_TURNS = 8;
     /** Write-ahead logs, the small tables, and files that are being compacted. */
     private static final double SPARE_MEGABYTES = 400;
 
@@ -37,13 +36,13 @@ final class MoveBench implements Callable<Integer> {
 
     private final Report report = new Report();
 
-    record Cost(double mbPerSecond, double cpuMicrosPerRow, double crossSiteBytesPerByte, P99Ratio p99Ratio) {}
-
     record Figures(
             double mbPerSecond,
             double cpuMicrosPerRow,
             double crossSiteBytesPerByte,
             P99Ratio p99Ratio,
+            double heldP99Ratio,
+            double heldCpuRatio,
             double smallMoveSecondsP95,
             long failedRequests,
             long violations) {}
@@ -89,37 +88,50 @@ final class MoveBench implements Callable<Integer> {
     }
 
     private Figures measure(Testbed bed, List<Table> moving, List<Table> warmUp, List<Table> small) {
-        DecantClient client = bed.operator();
-        MoveOperator operator = new MoveOperator(client);
-        List<PlannedMove> trips = Workload.trips(moving);
-        Set<String> names = moving.stream().map(Table::name).collect(toSet());
-
+        MoveOperator operator = new MoveOperator(bed.operator());
         operator.move(Workload.trips(warmUp), Duration.ZERO);
         double smallSeconds = smallMoves(operator, small);
         bed.quiesce();
 
         report.progress("measuring");
-        bed.countAsMoving(names::contains);
-        MeasuredPeriod before = bed.quietWindow();
-        report.result("before   %s", before);
-        bed.countAsMoving(operator::isMoving);
-        MeasuredPeriod busy = bed.meter().during(() -> operator.move(trips, Duration.ZERO));
-        bed.countAsMoving(names::contains);
-        bed.quiesce();
-        MeasuredPeriod settling = bed.meter().sample();
-        MeasuredPeriod after = bed.quietWindow();
-        Cost move = cost(Workload.docs(moving), busy, settling, before, after);
-        report.result("after    %s", after);
-        long failed = bed.meter().failedRequests();
+        MeasuredPeriod quiet = bed.quietWindow();
+        report.result("quiet    %s", quiet);
+        try (LocalRun run = bed.countInTurns()) {
+            MeasuredPeriod busy = bed.meter().during(() -> moveOutAndBack(run, Workload.trips(moving)));
+            Map<String, Double> cpu = run.cpuMicrosPerRow();
+            double micros = cpu.values().stream().mapToDouble(it -> it).sum();
+            cpu.replaceAll((kind, part) -> Report.round(part));
+            report.result("%.1f MB/s, %.0f us/row %s", run.mbPerSecond(), micros, cpu);
+            return new Figures(
+                    Report.round(run.mbPerSecond()),
+                    Report.round(micros),
+                    Report.round((double) busy.beyond(quiet).crossSiteBytes() / run.bytes()),
+                    P99Ratio.report(run, report),
+                    Report.round(run.heldP99Ratio()),
+                    Report.round(run.heldCpuRatio()),
+                    smallSeconds,
+                    bed.meter().failedRequests(),
+                    bed.verify().violations());
+        }
+    }
 
-        return new Figures(
-                move.mbPerSecond(),
-                move.cpuMicrosPerRow(),
-                move.crossSiteBytesPerByte(),
-                move.p99Ratio(),
-                smallSeconds,
-                failed,
-                bed.verify().violations());
+    /** In turns until the ratios have enough requests, and then once unbroken, since a hold lets the disks catch up. */
+    private void moveOutAndBack(LocalRun run, List<PlannedMove> trips) {
+        boolean inTurns = true;
+        for (int batch = 0; inTurns; batch++) {
+            inTurns = batch < MOST_BATCHES_IN_TURNS && !run.hasEnoughSamples();
+            boolean isOut = batch % 2 == 0;
+            long bytesBefore = run.bytes();
+            LocalRun.Applied applied =
+                    run.apply(Workload.plan(trips.stream().map(it -> isOut ? it : it.back())), inTurns);
+            report.result(
+                    "%s, %s: %.1f MB/s for %.1f s, then %.0f s of disk work",
+                    isOut ? "out" : "back",
+                    inTurns ? "in turns" : "unbroken",
+                    (run.bytes() - bytesBefore) / 1e6 / applied.promotedSeconds(),
+                    applied.promotedSeconds(),
+                    applied.diskWorkSeconds());
+        }
     }
 
     private double smallMoves(MoveOperator operator, List<Table> small) {
@@ -129,22 +141,5 @@ final class MoveBench implements Callable<Integer> {
         double p95 = seconds.get((int) Math.ceil(0.95 * seconds.size()) - 1);
         report.result("small moves: median %.2f s, p95 %.2f s", seconds.get(seconds.size() / 2), p95);
         return Report.round(p95);
-    }
-
-    /** Speed and latency count until the work is done; CPU and bytes until its flushes and compactions are too. */
-    private Cost cost(
-            long rows, MeasuredPeriod busy, MeasuredPeriod settling, MeasuredPeriod before, MeasuredPeriod after) {
-        double bytes = rows * Workload.BYTES_PER_DOC;
-        MeasuredPeriod extra = busy.plus(settling).beyond(before);
-        Cost cost = new Cost(
-                Report.round(bytes / 1e6 / busy.seconds()),
-                Report.round(extra.totalCpuSeconds() * 1e6 / rows),
-                Report.round(extra.crossSiteBytes() / bytes),
-                P99Ratio.of(busy, before, after));
-        report.result("move     %s; then %.1f s to settle", busy, settling.seconds());
-        report.result(
-                "  %.1f MB/s, %.0f us/row (%s)",
-                cost.mbPerSecond(), cost.cpuMicrosPerRow(), extra.cpuByKind(1e6 / rows));
-        return cost;
     }
 }

@@ -25,11 +25,6 @@ final class MoveOperator {
         this.client = client;
     }
 
-    /** Between request and promotion. */
-    boolean isMoving(String table) {
-        return underWay.contains(table);
-    }
-
     /** Orders the moves this far apart, and gives the seconds that each took from its request until promoted. */
     List<Double> move(List<PlannedMove> trips, Duration apart) {
         List<CompletableFuture<Double>> moves = trips.stream()

@@ -2,7 +2,6 @@ package dev.decant.lab.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.decant.client.Batch;
 import dev.decant.client.Call;
 import dev.decant.client.DecantClient;
 import dev.decant.cluster.ClusterProcess;
@@ -12,6 +11,7 @@ import dev.decant.lab.history.Table;
 import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.Stats;
 import dev.decant.lab.load.Traffic;
+import dev.decant.lab.rig.LocalRun;
 import dev.decant.store.format.Group;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +34,6 @@ import picocli.CommandLine.Option;
                 + " Exits with 1 if a promise was broken, or a request failed outside the outages.")
 final class SizeBench implements Callable<Integer> {
     private static final Duration STALL = Duration.ofSeconds(15);
-    private static final Duration BATCH_PATIENCE = Duration.ofHours(1);
     private static final int READ_BACK = 20_000;
 
     @Mixin
@@ -124,7 +123,6 @@ final class SizeBench implements Callable<Integer> {
         double stall;
         List<Moved> moved = new ArrayList<>();
         try (Traffic traffic = bed.load().start(RequestMix.PLAIN, rate > 0 ? rate : bed.warmUp())) {
-            traffic.moving(moving.stream().map(Table::name).collect(Collectors.toSet())::contains);
             Testbed.sleep(setup.warmUp());
             traffic.sample();
             serving = footprints("serving", cluster);
@@ -139,7 +137,7 @@ final class SizeBench implements Callable<Integer> {
             stall = outages.stall(requireNonNull(kinds(cluster).get("catalog")), STALL);
             report.result("served %.1f s after the catalog had stalled for %d s", stall, STALL.toSeconds());
             for (int number = 0; number < batches; number++) {
-                moved.add(move(bed.operator(), moving, number, traffic, quiet));
+                moved.add(move(bed, moving, number, traffic));
             }
         }
         bed.load().settleWritten(Duration.ofMinutes(2), READ_BACK);
@@ -196,44 +194,30 @@ final class SizeBench implements Callable<Integer> {
         return seconds;
     }
 
-    private Moved move(DecantClient client, List<Table> moving, int number, Traffic traffic, Stats before) {
-        String name = "week-" + (number + 1);
-        String plan = moving.stream()
-                .map(it -> "%s placement=%s retain=0s\n".formatted(it.name(), number % 2 == 0 ? "cold" : "hot"))
-                .collect(Collectors.joining("", "batch " + name + "\n", ""));
+    private Moved move(Testbed bed, List<Table> moving, int number, Traffic traffic) {
+        String plan = Workload.plan(moving.stream()
+                .map(it -> new Workload.PlannedMove(it, number % 2 == 0 ? "cold" : "hot", shards)));
         traffic.sample();
-        long began = System.nanoTime();
-        Batch batch = client.batches().apply(plan).execute();
-        double promoted = 0;
-        double purged = 0;
-        double slowest = 0;
-        while (batch.moves().purged() < moving.size()) {
-            if (purged > BATCH_PATIENCE.toSeconds() || batch.moves().refused() > 0) {
-                throw new IllegalStateException("the batch does not end: " + batch);
-            }
-            Testbed.sleep(Duration.ofSeconds(1));
-            boolean wasMoving = !batch.hasEnded();
-            long asked = System.nanoTime();
-            batch = client.batches().get(name).execute();
-            slowest = Math.max(slowest, Report.secondsSince(asked));
-            purged = Report.secondsSince(began);
-            promoted = wasMoving ? purged : promoted;
+        try (LocalRun run = bed.countInTurns(traffic, true)) {
+            LocalRun.Applied applied = run.apply(plan, true);
+            double purged = applied.promotedSeconds() + applied.diskWorkSeconds();
+            Stats meanwhile = traffic.sample();
+            report.result(
+                    "week %d: %,d moves promoted after %.0f s that were not held, and purged after %.0f; batch status took at most %.2f s; %s",
+                    number + 1,
+                    moving.size(),
+                    applied.promotedSeconds(),
+                    purged,
+                    applied.slowestStatusSeconds(),
+                    meanwhile);
+            return new Moved(
+                    Report.round(applied.promotedSeconds()),
+                    Report.round(purged),
+                    Report.round(applied.slowestStatusSeconds()),
+                    run.runningP99Millis(),
+                    P99Ratio.report(run, report),
+                    meanwhile.failed(),
+                    askAsOperators(bed.operator()));
         }
-        Stats meanwhile = traffic.sample();
-        report.result(
-                "%s: %,d moves promoted after %.0f s and purged after %.0f; batch status took at most %.2f s; %s",
-                name, moving.size(), promoted, purged, slowest, meanwhile);
-        Testbed.sleep(setup.quiet());
-        Stats after = traffic.sample();
-        report.result("afterwards: %s", after);
-        meanwhile = meanwhile.plusFailuresOf(after);
-        return new Moved(
-                promoted,
-                purged,
-                slowest,
-                meanwhile.millisAt(99),
-                P99Ratio.of(meanwhile, before, after),
-                meanwhile.failed(),
-                askAsOperators(client));
     }
 }

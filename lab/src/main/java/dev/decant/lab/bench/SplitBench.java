@@ -3,10 +3,11 @@ package dev.decant.lab.bench;
 import dev.decant.lab.bench.Workload.PlannedMove;
 import dev.decant.lab.check.Verdict;
 import dev.decant.lab.history.Table;
+import dev.decant.lab.rig.LocalRun;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,7 +37,6 @@ final class SplitBench implements Callable<Integer> {
             report.timed("filling it", bed::preloadUnrecorded);
             bed.quiesce();
             bed.startTraffic();
-            bed.countAsMoving(name -> true);
             Figures figures = measure(bed, new PlannedMove(table, "hot", SHARDS_AFTER));
             if (setup.json) {
                 report.json(figures);
@@ -46,14 +46,12 @@ final class SplitBench implements Callable<Integer> {
     }
 
     private Figures measure(Testbed bed, PlannedMove split) {
-        MoveOperator operator = new MoveOperator(bed.operator());
-        MeasuredPeriod before = bed.quietWindow();
-        MeasuredPeriod busy = bed.meter().during(() -> operator.move(List.of(split), Duration.ZERO));
-        MeasuredPeriod after = bed.quietWindow();
-        report.result("before   %s%nsplit    %s%nafter    %s", before, busy, after);
-        long failed = bed.meter().failedRequests();
-        Verdict verdict = bed.verifyWritten(READ_BACK);
-        return new Figures(
-                Report.round(busy.seconds()), P99Ratio.of(busy, before, after), failed, verdict.violations());
+        try (LocalRun run = bed.countInTurns()) {
+            double seconds = run.apply(Workload.plan(Stream.of(split)), true).promotedSeconds();
+            report.result("promoted after %.1f s that were not held", seconds);
+            P99Ratio p99 = P99Ratio.report(run, report);
+            Verdict verdict = bed.verifyWritten(READ_BACK);
+            return new Figures(Report.round(seconds), p99, bed.meter().failedRequests(), verdict.violations());
+        }
     }
 }

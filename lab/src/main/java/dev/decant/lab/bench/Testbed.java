@@ -9,10 +9,12 @@ import dev.decant.lab.check.Verdict;
 import dev.decant.lab.check.ViolationKind;
 import dev.decant.lab.history.HistoryEntry.Settled;
 import dev.decant.lab.history.Table;
+import dev.decant.lab.load.Client;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.RequestMix;
 import dev.decant.lab.load.TargetServers;
 import dev.decant.lab.load.Traffic;
+import dev.decant.lab.rig.LocalRun;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,7 +22,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A local cluster with tables, clients in every site, and a meter on all of it. */
@@ -93,8 +94,17 @@ final class Testbed implements AutoCloseable {
         return rate;
     }
 
-    void countAsMoving(Predicate<String> tables) {
-        traffic.moving(tables);
+    LocalRun countInTurns() {
+        return countInTurns(traffic, false);
+    }
+
+    LocalRun countInTurns(Traffic clients, boolean endsAtPurge) {
+        return new LocalRun(
+                load.clients().stream().map(Client::site).toList(),
+                clients,
+                () -> UsageMeter.cpuSoFar(cluster),
+                setup.quiet(),
+                endsAtPurge);
     }
 
     MeasuredPeriod quietWindow() {
@@ -123,6 +133,7 @@ final class Testbed implements AutoCloseable {
     /** The same after {@link #preloadUnrecorded}, by reading up to this many of the keys that clients wrote. */
     Verdict verifyWritten(int most) {
         traffic.close();
+        meter.sample();
         load.settleWritten(REPLICATION_PATIENCE, most);
         Verdict verdict = load.check();
         report.result("%s", verdict);

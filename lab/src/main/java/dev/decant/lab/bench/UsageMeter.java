@@ -28,7 +28,7 @@ final class UsageMeter {
     MeasuredPeriod sample() {
         Stats stats = samples.get();
         long now = System.nanoTime();
-        Map<String, Double> cpu = cpuSoFar();
+        Map<String, Double> cpu = cpuSoFar(cluster);
         long bytes = cluster.crossSiteBytes();
 
         Map<String, Double> spent = new TreeMap<>(cpu);
@@ -53,7 +53,7 @@ final class UsageMeter {
     }
 
     /** This process counts too: it holds the clients, and runs the reference copies. */
-    private Map<String, Double> cpuSoFar() {
+    static Map<String, Double> cpuSoFar(LocalCluster cluster) {
         Map<String, Double> cpu = new TreeMap<>();
         for (ClusterProcess member : cluster.processes()) {
             cpu.merge(

@@ -4,7 +4,9 @@ import dev.decant.lab.history.Table;
 import dev.decant.lab.load.ReviewDocuments;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The tables of the benchmarks. Their sizes are the same in every run; their documents are not. */
 final class Workload {
@@ -17,7 +19,12 @@ final class Workload {
     private static final int DOCS_PER_SHARD = 16_384;
 
     /** A table, and where it is to go. */
-    record PlannedMove(Table table, String placement, int shards) {}
+    record PlannedMove(Table table, String placement, int shards) {
+        /** To where the table was created. */
+        PlannedMove back() {
+            return new PlannedMove(table, table.placement(), table.shards());
+        }
+    }
 
     private Workload() {}
 
@@ -49,6 +56,13 @@ final class Workload {
                         n % 3 == 2 ? "hot" : "cold",
                         tables.get(n).shards() * (n % 3 == 1 ? 1 : 4)))
                 .toList();
+    }
+
+    /** It retains nothing, so that the next batch has to copy again, and the purges are counted. */
+    static String plan(Stream<PlannedMove> moves) {
+        return moves.map(it ->
+                        "%s placement=%s shards=%d retain=0s\n".formatted(it.table.name(), it.placement, it.shards))
+                .collect(Collectors.joining());
     }
 
     /** The others, with the movers spread evenly among them from the second place on. */

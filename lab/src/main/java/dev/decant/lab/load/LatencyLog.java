@@ -1,6 +1,7 @@
 package dev.decant.lab.load;
 
-import dev.decant.lab.load.Stats.Kind;
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -9,9 +10,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -31,35 +33,31 @@ public final class LatencyLog implements AutoCloseable {
     /** @param second when it fell due, in Unix time */
     public record Request(long second, String table, boolean write, int micros, boolean failed) {}
 
-    private record Pending(long second, int table, boolean write, int micros, boolean failed) {}
-
     /** Emptied at the end of each window, so that no client's thread compresses or writes. */
-    private final Queue<Pending> pending = new ConcurrentLinkedQueue<>();
+    private final Queue<Request> pending = new ConcurrentLinkedQueue<>();
 
+    private final Map<String, Integer> numbers = new HashMap<>();
     private final DataOutputStream out;
 
     LatencyLog(Path file, List<String> tables) throws IOException {
         out = new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(file), true)));
         out.writeInt(tables.size());
         for (String table : tables) {
+            numbers.put(table, numbers.size());
             out.writeUTF(table);
         }
     }
 
-    void add(int table, Kind kind, long nanos, boolean failed) {
-        if (kind != Kind.BULK) {
-            long second = Instant.now().minusNanos(nanos).getEpochSecond();
-            int micros = (int) Math.min(Integer.MAX_VALUE, nanos / 1000);
-            pending.add(new Pending(second, table, kind == Kind.WRITE, micros, failed));
-        }
+    void add(Request request) {
+        pending.add(request);
     }
 
     void flush() throws IOException {
-        for (Pending next = pending.poll(); next != null; next = pending.poll()) {
+        for (Request next = pending.poll(); next != null; next = pending.poll()) {
             out.write(next.write() ? WRITE : READ);
             out.writeLong(next.second());
             out.writeBoolean(next.failed());
-            out.writeInt(next.table());
+            out.writeInt(requireNonNull(numbers.get(next.table())));
             out.writeInt(next.micros());
         }
         out.flush();

@@ -206,7 +206,7 @@ public final class LoadCommand implements Callable<Integer> {
                 Traffic traffic = load.start(where, mix, rateAt(0));
                 Operators operators =
                         new Operators(load, 0, operate, List.of("hot", "cold"), Duration.ofMillis(200), 1)) {
-            traffic.logTo(log);
+            traffic.tell(log::add);
             long began = Instant.now().getEpochSecond();
             long stop = began + seconds;
             // Windows end on whole multiples, so that those of all machines can be added up.

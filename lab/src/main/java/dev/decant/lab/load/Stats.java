@@ -1,5 +1,6 @@
 package dev.decant.lab.load;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +18,8 @@ public final class Stats {
         BULK
     }
 
-    record Group(String site, Kind kind, boolean moving) {}
+    @JsonIgnoreProperties("moving") // Windows that 0.6.0 has stored have it.
+    record Group(String site, Kind kind) {}
 
     record Tally(Histogram micros, Map<String, Long> failures) {
         Tally() {
@@ -66,10 +68,6 @@ public final class Stats {
 
     public Stats writes() {
         return only(group -> group.kind() == Kind.WRITE);
-    }
-
-    public Stats moving() {
-        return only(Group::moving);
     }
 
     public Stats in(String site) {

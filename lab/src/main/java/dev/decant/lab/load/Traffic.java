@@ -5,6 +5,7 @@ import dev.decant.lab.history.Verb;
 import dev.decant.lab.load.Stats.Group;
 import dev.decant.lab.load.Stats.Kind;
 import dev.decant.protocol.support.Async;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -39,8 +40,7 @@ public final class Traffic implements AutoCloseable {
     private final List<Thread> pacers;
     private final Semaphore room = new Semaphore(MOST_UNANSWERED);
     private volatile double perSecond;
-    private volatile Predicate<String> moving = table -> false;
-    private volatile Optional<LatencyLog> log = Optional.empty();
+    private volatile Consumer<LatencyLog.Request> observer = any -> {};
     private volatile boolean stopped;
     private Stats sample = new Stats();
 
@@ -64,13 +64,9 @@ public final class Traffic implements AutoCloseable {
         this.perSecond = perSecond;
     }
 
-    /** Says which tables, by name, count as moving. It is asked for each request, from several threads. */
-    public void moving(Predicate<String> moving) {
-        this.moving = moving;
-    }
-
-    void logTo(LatencyLog log) {
-        this.log = Optional.of(log);
+    /** It is told of each get, put and delete that ends, on the clients' own threads, so it must be quick. */
+    public void tell(Consumer<LatencyLog.Request> observer) {
+        this.observer = observer;
     }
 
     /** What has ended since the last sample. */
@@ -92,7 +88,14 @@ public final class Traffic implements AutoCloseable {
     private synchronized void count(int table, Group group, long due, Optional<String> failure) {
         long nanos = System.nanoTime() - due;
         sample.add(group, nanos, failure);
-        log.ifPresent(all -> all.add(table, group.kind(), nanos, failure.isPresent()));
+        if (group.kind() != Kind.BULK) {
+            observer.accept(new LatencyLog.Request(
+                    Instant.now().minusNanos(nanos).getEpochSecond(),
+                    tables.get(table).name(),
+                    group.kind() == Kind.WRITE,
+                    (int) Math.min(Integer.MAX_VALUE, nanos / 1000),
+                    failure.isPresent()));
+        }
     }
 
     /** One site's clients. A thread of its own keeps time to tens of microseconds, where a loop's timers round to 1 ms. */
@@ -124,8 +127,7 @@ public final class Traffic implements AutoCloseable {
             double draw = random.nextDouble();
             Op op = draw < mix.batches() + mix.scanPages() ? null : op(random, table, mix.badPuts());
             Kind kind = op == null ? Kind.BULK : op.verb().writes() ? Kind.WRITE : Kind.READ;
-            Group group = new Group(
-                    client.site().name(), kind, moving.test(tables.get(table).name()));
+            Group group = new Group(client.site().name(), kind);
             if (!room.tryAcquire()) {
                 count(table, group, due, Optional.of("too many unanswered"));
                 return;

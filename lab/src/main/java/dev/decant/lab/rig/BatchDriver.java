@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,7 +32,7 @@ final class BatchDriver {
 
     private final List<SiteConnections> sites;
     private final SiteConnections first;
-    private final boolean inTurns;
+    private final OptionalInt heldSlot;
     private final boolean endsAtPurge;
     private final Period quietBefore;
     private final long began = now() + 1;
@@ -47,10 +48,14 @@ final class BatchDriver {
         }
     }
 
-    BatchDriver(List<SiteConnections> sites, boolean inTurns, boolean endsAtPurge, Period quietBefore, int timeLimit) {
+    private double slowestLookSeconds;
+
+    /** @param heldSlot which of each round's three slots is held, from 0, or none if the batch runs unbroken */
+    BatchDriver(
+            List<SiteConnections> sites, OptionalInt heldSlot, boolean endsAtPurge, Period quietBefore, int timeLimit) {
         this.sites = sites;
         this.first = sites.get(0);
-        this.inTurns = inTurns;
+        this.heldSlot = heldSlot;
         this.endsAtPurge = endsAtPurge;
         this.quietBefore = quietBefore;
         this.deadline = began + timeLimit;
@@ -89,6 +94,11 @@ final class BatchDriver {
         }
     }
 
+    /** The longest wait for the batch's status. */
+    double slowestLookSeconds() {
+        return slowestLookSeconds;
+    }
+
     private BatchTimeline cancel(Look last) {
         long stopped = now();
         List<JsonNode> moves = moves(last.count("total") - last.count("waiting") - last.count("refused"));
@@ -116,8 +126,8 @@ final class BatchDriver {
 
     private void begin() {
         sleepUntil(began);
-        if (inTurns) {
-            long wait = (began + ROUND_SECONDS - SLOT_SECONDS) * 1000 - System.currentTimeMillis();
+        if (heldSlot.isPresent()) {
+            long wait = (began + (long) heldSlot.getAsInt() * SLOT_SECONDS) * 1000 - System.currentTimeMillis();
             var unused = holder.scheduleAtFixedRate(this::hold, wait, ROUND_SECONDS * 1000, MILLISECONDS);
         }
     }
@@ -144,7 +154,9 @@ final class BatchDriver {
         for (SiteConnections site : sites) {
             var unused = callUsual(site, "GET", "/healthz", "");
         }
+        long asked = System.nanoTime();
         JsonNode batch = get(first, "/v1/batches/" + name);
+        slowestLookSeconds = Math.max(slowestLookSeconds, (System.nanoTime() - asked) / 1e9);
         long disk = 0;
         long compactions = 0;
         HttpAnswer nodes = callUsual(first, "GET", "/v1/nodes", "").join();
@@ -189,7 +201,7 @@ final class BatchDriver {
         Period quietAfter = quiet(quietBefore.seconds());
         return new BatchTimeline(
                 name,
-                inTurns,
+                heldSlot.isPresent(),
                 quietBefore,
                 began,
                 promoted,

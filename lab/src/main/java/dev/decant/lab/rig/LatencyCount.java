@@ -13,7 +13,7 @@ import java.util.TreeMap;
 /** Sorts the requests of the batches that went in turns by round, and by whether the work was running or held. */
 final class LatencyCount {
     static final String MOVING = "moving";
-    private static final String UNTIL_PROMOTED = "untilPromoted";
+    static final String UNTIL_PROMOTED = "untilPromoted";
     private static final String DISK_WORK = "diskWork";
     private static final int LEAST_ROUNDS = 6;
 
@@ -26,11 +26,27 @@ final class LatencyCount {
     private final Map<Series, Map<Long, Round>> rounds = new HashMap<>();
 
     LatencyCount(List<BatchTimeline> batches) {
-        batches.stream().filter(BatchTimeline::inTurns).forEach(batch -> {
-            for (long second = batch.began(); second < batch.diskWorkEnded(); second++) {
-                slots.put(second, slot(batch, second));
-            }
-        });
+        batches.forEach(this::include);
+    }
+
+    /** Before any of its requests is added. */
+    void include(BatchTimeline batch) {
+        for (long second = batch.began(); batch.inTurns() && second < batch.diskWorkEnded(); second++) {
+            slots.put(second, slot(batch, second));
+        }
+    }
+
+    /** Whether the requests of that second count as held. */
+    boolean isHeld(long second) {
+        Slot slot = slots.get(second);
+        return slot != null && slot.held();
+    }
+
+    /** {@link #ratios}, and always that until the last promotion. After a short batch, calm disk work can outweigh it in the pool. */
+    Map<String, RoundRatio> undiluted(boolean write) {
+        Map<String, RoundRatio> ratios = ratios(write);
+        ratios.computeIfAbsent(UNTIL_PROMOTED, any -> RoundRatio.of(rounds(UNTIL_PROMOTED, write)));
+        return ratios;
     }
 
     private static Slot slot(BatchTimeline batch, long second) {

@@ -33,13 +33,6 @@ record RigFigures(
     private static final double HELD_CPU_LIMIT = 1.1;
     private static final int DISK_WORK_LIMIT_SECONDS = 120;
 
-    record WorstRatios(double read, double write, double moving) {
-        static WorstRatios of(Map<String, RoundRatio> reads, Map<String, RoundRatio> writes) {
-            return new WorstRatios(
-                    worst(reads, false), worst(writes, false), Math.max(worst(reads, true), worst(writes, true)));
-        }
-    }
-
     record OfBatch(
             boolean inTurns,
             double megabytes,
@@ -120,14 +113,6 @@ record RigFigures(
         } else if (figure > limit) {
             broken.add("%s is %.2f, over %s".formatted(what, figure, limit));
         }
-    }
-
-    private static double worst(Map<String, RoundRatio> ratios, boolean moving) {
-        return ratios.entrySet().stream()
-                .filter(entry -> entry.getKey().equals(LatencyCount.MOVING) == moving)
-                .mapToDouble(entry -> entry.getValue().ratio())
-                .max()
-                .orElse(Double.NaN);
     }
 
     private static double slowestOverMedian(List<Double> speeds) {

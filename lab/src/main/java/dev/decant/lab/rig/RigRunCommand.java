@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Option;
                 "Move the tables of `decant lab load` out and back, hold the work in turns, and write a timeline.")
 final class RigRunCommand implements Callable<Integer> {
     private static final int WIDELY_SPLIT_TABLES = 20;
+    private static final int LAST_SLOT = 2;
 
     @Option(names = "--cluster", required = true, description = "A cluster.json.")
     private Path cluster;
@@ -72,7 +74,8 @@ final class RigRunCommand implements Callable<Integer> {
         try {
             Period before = BatchDriver.quiet(quiet);
             for (int n = 0; n < batches; n++) {
-                BatchDriver driver = new BatchDriver(sites, n < inTurns, untilPurged, before, timeLimit);
+                OptionalInt heldSlot = n < inTurns ? OptionalInt.of(LAST_SLOT) : OptionalInt.empty();
+                BatchDriver driver = new BatchDriver(sites, heldSlot, untilPurged, before, timeLimit);
                 BatchTimeline batch = noMoves ? driver.holdOnly() : driver.apply(plan(n, sites.get(0)));
                 JsonLinesFile.append(timeline, batch);
                 System.out.printf(

@@ -13,7 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param low with {@code high}, holds 95% of the ratios that the same number of rounds, drawn again at random, give.
  *     Requests are not drawn singly, since those of one round share the same noise
  */
-record RoundRatio(double ratio, double low, double high, double millis, double heldMillis, int rounds) {
+public record RoundRatio(
+        double ratio,
+        double low,
+        double high,
+        double millis,
+        double heldMillis,
+        int rounds,
+        long samples,
+        long heldSamples) {
     private static final int RESAMPLES = 400;
 
     /** Latencies in microseconds. */
@@ -64,7 +72,15 @@ record RoundRatio(double ratio, double low, double high, double millis, double h
                 ratios[RESAMPLES - 1 - tail],
                 p99Millis(all.measured()),
                 p99Millis(all.held()),
-                (int) rounds.stream().filter(Round::hasBoth).count());
+                (int) rounds.stream().filter(Round::hasBoth).count(),
+                all.measured().getTotalCount(),
+                all.held().getTotalCount());
+    }
+
+    @Override
+    public String toString() {
+        return "x%.2f (%.2f to %.2f): %.2f ms over %.2f, from %,d and %,d requests"
+                .formatted(ratio, low, high, millis, heldMillis, samples, heldSamples);
     }
 
     static double p99Millis(Histogram micros) {

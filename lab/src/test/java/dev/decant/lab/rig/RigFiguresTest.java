@@ -81,6 +81,20 @@ class RigFiguresTest {
     }
 
     @Test
+    void calmDiskWorkDoesNotHideASlowSecondOfAShortBatch() {
+        LatencyCount latencies = new LatencyCount(List.of());
+        latencies.include(batch(true, 240, 24, 5 * 24));
+        for (long second = 240; second < 240 + 6 * 24; second++) {
+            latencies.add(new Request(second, "stays", false, second == 241 ? 20_000 : 10_000, false));
+        }
+
+        assertThat(latencies.ratios(false).get("pooled").ratio()).isEqualTo(1);
+        RoundRatio copying = latencies.undiluted(false).get("untilPromoted");
+        assertThat(copying.ratio()).isCloseTo(2, within(0.01));
+        assertThat(List.of(copying.samples(), copying.heldSamples())).containsExactly(17L, 7L);
+    }
+
+    @Test
     void aMovingTableIsComparedWithTheOthersWhileHeld() {
         LatencyCount latencies = latencies(List.of(THREE_ROUNDS), second -> 10);
         latencies.add(new Request(258, "moves", true, 16_000, false));
