@@ -1642,6 +1642,7 @@ components:
         - {const: headers-too-large, title: "431", description: The headers are over 8 KiB.}
         - {const: corrupt-document, title: "500", description: A stored document does not match its checksum. Put or delete that key.}
         - {const: internal-error, title: "500", description: A bug. The server's log has it under the request's id.}
-        - {const: unavailable, title: "503", description: Storage or the catalog did not answer in time. A write may still take effect.}
+        - {const: unavailable, title: "503", description: Storage or the catalog did not answer in time. A write may still take effect, so send it again with its reservation.}
+        - {const: write-pending, title: "503", description: "A plain put or delete is not stored yet, but comes before every write that begins later in this site, and so undoes none."}
         - {const: not-yet, title: "503", description: This site does not have the version that `atLeast` names.}
         - {const: not-ready, title: "503", description: "The process has no lease, or is stopping."}

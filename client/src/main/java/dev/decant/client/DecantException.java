@@ -54,12 +54,27 @@ public abstract sealed class DecantException extends RuntimeException {
         private static final long serialVersionUID = 1L;
 
         static final String NOT_YET = "not-yet";
+        static final String WRITE_PENDING = "write-pending";
 
         private final boolean mayTakeEffect;
+        private final boolean isPending;
 
         Unanswered(String message, boolean mayTakeEffect, @Nullable Throwable cause) {
+            this(message, mayTakeEffect, false, cause);
+        }
+
+        Unanswered(String message, boolean mayTakeEffect, boolean isPending, @Nullable Throwable cause) {
             super(message, cause);
             this.mayTakeEffect = mayTakeEffect;
+            this.isPending = isPending;
+        }
+
+        /**
+         * Whether this plain put or delete comes before every write that begins in its site from now on. If not, it is still under way,
+         * and can replace a later patch or conditional write.
+         */
+        public boolean isPending() {
+            return isPending;
         }
 
         /** Whether the site is well, but still lacks the version that a read has asked for. */

@@ -3,6 +3,7 @@ package dev.decant.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -182,6 +183,12 @@ public record Op(
         @SuppressWarnings("NullAway") // as where the answer leaves them out
         static Result failed(int status, String code, String detail, @Nullable Op retry) {
             return new Result(status, code, detail, null, null, retry);
+        }
+
+        /** As {@link DecantException.Unanswered#isPending}. */
+        @JsonIgnore
+        public boolean isPending() {
+            return DecantException.Unanswered.WRITE_PENDING.equals(code);
         }
 
         public boolean succeeded() {

@@ -83,6 +83,7 @@ final class Transport {
         private final Request request;
         private int made;
         private boolean mayTakeEffect;
+        private boolean isPending;
 
         Delivery(Request request) {
             this.request = request;
@@ -119,6 +120,7 @@ final class Transport {
                 return failedFuture(new Unanswered(String.valueOf(problem.getMessage()), false, problem));
             }
             if (status >= 500) {
+                isPending |= problem.code().equals(Unanswered.WRITE_PENDING);
                 return failOver(server, problem.getMessage(), true, null);
             }
             if (status == MISDIRECTED) {
@@ -132,7 +134,7 @@ final class Transport {
             return failedFuture(
                     mayTakeEffect && !Refused.isRuling(problem.code())
                             ? new Unanswered(
-                                    "one try went unanswered, and then: " + problem.getMessage(), true, problem)
+                                    "one try went unanswered, and then: " + problem.getMessage(), true, isPending, problem)
                             : problem);
         }
 
@@ -150,7 +152,7 @@ final class Transport {
             mayTakeEffect |= delivered && request.changesSomething();
             return made < attempts && !(mayTakeEffect && request.effect() == Effect.UNREPEATABLE)
                     ? retryAfter(0)
-                    : failedFuture(new Unanswered(server + ": " + why, mayTakeEffect, cause));
+                    : failedFuture(new Unanswered(server + ": " + why, mayTakeEffect, isPending, cause));
         }
 
         /** The random part keeps clients that failed together from coming back together. */

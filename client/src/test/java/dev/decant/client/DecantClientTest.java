@@ -169,6 +169,21 @@ class DecantClientTest {
     }
 
     @Test
+    void aWriteIsPendingIfAnyOfItsTriesWasToldSo() {
+        server.answers(503, problem("write-pending")).answers(503, problem("unavailable"));
+        server.answers(503, problem("unavailable")).answers(503, problem("unavailable"));
+        server.answers(200, results("{\"status\": 503, \"code\": \"write-pending\"}", "{\"status\": 503}"));
+        DecantClient client = to(server.url()).attempts(2).build();
+        Call<String> put = client.documents("reviews").put("k", "{}");
+
+        assertThatExceptionOfType(Unanswered.class).isThrownBy(put::execute).matches(Unanswered::isPending);
+        assertThatExceptionOfType(Unanswered.class).isThrownBy(put::execute).matches(it -> !it.isPending());
+        assertThat(client.batch(List.of(Op.delete("t", "k"), Op.delete("t", "j"))).execute())
+                .extracting(Op.Result::isPending)
+                .containsExactly(true, false);
+    }
+
+    @Test
     void allTriesOfAWriteCarryOneReservation() {
         server.answers(503, problem("unavailable")).answers(200, WRITTEN);
         server.answers(503, problem("unavailable")).answers(200, WRITTEN);

@@ -108,6 +108,11 @@ public interface ProtocolLimits {
         return 8 << 20;
     }
 
+    /** Of the failed writes that a process leaves in ballots at a time. It allows about 1,000 small ones at once, and 250 a second. */
+    default long bytesInBequests() {
+        return 8 << 20;
+    }
+
     default long pageBytes() {
         return 1 << 20;
     }

@@ -56,19 +56,24 @@ class AssumptionsTest {
         assumeFalse(told.contains("not found"), "expected to fail: they pass for a loss of power");
     }
 
+    /** Its server has reached neither the table nor the ballots, so no other can know of the write. It is not told write-pending. */
     @Test
-    void aFailedPlainWriteUndoesNoLaterPatch() {
+    void aPlainWriteThatIsStillUnderWayReplacesALaterPatch() {
         String told = tell(BEFORE + """
                 doc put k
                 trap east-s1 write hot/1 ghost
+                wire east-s1 east-catalog* vote refused
                 doc put k at east-s1
+                seen write-pending
                 doc patch k at east-s2
                 surface hot
                 doc get k
+                end
                 """);
 
-        assertThat(told).contains("failed: outcome unknown").doesNotContain(Story.BROKEN);
-        assumeFalse(told.contains("{\"id\":1}"), "expected to fail: a patch keeps the root that it found");
+        assertThat(told)
+                .contains("failed: outcome unknown", "seen write-pending\n  no", "doc get k\n  {\"id\":1}")
+                .doesNotContain(Story.BROKEN);
     }
 
     @Test

@@ -98,7 +98,9 @@ public final class FailureMessages {
             return new Failure(ExitCode.REFUSED, refused.code(), refused.getMessage(), refused.problems());
         }
         if (thrown instanceof Unanswered unanswered) {
-            String doubt = unanswered.mayTakeEffect() ? ". The change may still take effect" : "";
+            String doubt = unanswered.isPending()
+                    ? ". The write is pending: it may still take effect, but undoes no later write"
+                    : unanswered.mayTakeEffect() ? ". The change may still take effect" : "";
             return new Failure(ExitCode.UNREACHABLE, unanswered.getMessage() + doubt);
         }
         if (thrown instanceof TypeConversionException) {

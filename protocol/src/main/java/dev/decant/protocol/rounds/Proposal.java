@@ -20,6 +20,12 @@ import java.util.Optional;
 record Proposal(Optional<Subject> subject, Optional<Row> row, List<Ruling> rulings, long filedUpTo, long closed) {
     static final Proposal NONE = new Proposal(Optional.empty(), Optional.empty(), List.of(), 0, 0);
 
+    /** The same, but the table is to be given that row too. */
+    Proposal with(Subject of, Row other) {
+        return new Proposal(
+                Optional.of(of), Optional.of(row.map(other::merge).orElse(other)), rulings, filedUpTo, closed);
+    }
+
     Proposal done() {
         return new Proposal(Optional.empty(), Optional.empty(), rulings, filedUpTo, closed);
     }

@@ -50,6 +50,8 @@ public final class Problem extends RuntimeException {
             return new Problem(statusOf(refusal.kind()), refusal.code(), refusal.getMessage());
         } else if (failure instanceof Overloaded) {
             return overloaded(String.valueOf(failure.getMessage()));
+        } else if (Unavailable.Reason.of(failure) == Unavailable.Reason.PENDING) {
+            return new Problem(503, "write-pending", failure.getMessage());
         } else if (failure instanceof Unavailable || failure instanceof UnknownCellKind) {
             return new Problem(503, "unavailable", failure.getMessage());
         } else if (failure instanceof NotYet) {

@@ -2,6 +2,7 @@ package dev.decant.sim.check;
 
 import dev.decant.protocol.rounds.Condition;
 import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.Version;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -51,6 +52,12 @@ public final class KeyRequest {
     Told told = Told.of(Status.UNKNOWN);
     Optional<DocumentVersion> version = Optional.empty();
 
+    /** When a try was first told that it is pending. */
+    long pendingSince = Long.MAX_VALUE;
+
+    /** Of a pending write, if its client can tell. */
+    Optional<Version> pendingRoot = Optional.empty();
+
     /** The later answers that differ from the first, by when they came. */
     final SortedMap<Long, Told> others = new TreeMap<>();
 
@@ -99,9 +106,16 @@ public final class KeyRequest {
         }
     }
 
+    /** One try of a plain write has ended with {@code write-pending}. */
+    public void hearPending(Optional<Version> root, long nanos) {
+        pendingSince = Math.min(pendingSince, nanos);
+        pendingRoot = root;
+    }
+
     /** As its client knew it just before then. */
     KeyRequest asOf(long nanos) {
         KeyRequest earlier = new KeyRequest(id, site, wish, began);
+        earlier.hearPending(pendingRoot, pendingSince);
         if (ended < nanos) {
             earlier.hear(told, ended);
             earlier.others.putAll(others.headMap(nanos));

@@ -10,7 +10,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ public final class RoundHistory {
     private final String name;
     private final double clockRate;
     private final List<KeyRequest> all = new ArrayList<>();
+    private final Map<Integer, NavigableSet<Long>> ballotLosses = new HashMap<>();
 
     /** @param clockRate how much faster than the history's a monotonic clock may run */
     public RoundHistory(String name, double clockRate) {
@@ -47,6 +50,7 @@ public final class RoundHistory {
     /** The same, with a time for each site. A text is made by all sites, so it is judged only until the first of those. */
     int check(IntToLongFunction untilNanos) {
         RoundHistory earlier = new RoundHistory(name, clockRate);
+        earlier.ballotLosses.putAll(ballotLosses);
         Map<Integer, Long> until = new HashMap<>();
         all.forEach(it -> earlier.all.add(it.asOf(until.computeIfAbsent(it.site, untilNanos::applyAsLong))));
         return earlier.checkAll(until.values().stream().reduce(Long.MAX_VALUE, Math::min));
@@ -80,7 +84,34 @@ public final class RoundHistory {
                 checkRefusal(it, before);
             }
         }
+        all.stream().filter(it -> it.pendingSince != Long.MAX_VALUE).forEach(it -> checkPending(it, answered, bases));
         return answered.size();
+    }
+
+    /** A later write of its site that has a lesser root is undone when this one lands. */
+    private void checkPending(KeyRequest pending, List<KeyRequest> answered, Map<KeyRequest, List<Version>> bases) {
+        pending.pendingRoot
+                .or(() -> pending.version.map(DocumentVersion::root))
+                .or(() -> Optional.ofNullable(bases.get(pending)).map(base -> base.get(0)))
+                .ifPresent(root -> answered.stream()
+                        .filter(it -> it.site == pending.site && it.began > pending.pendingSince)
+                        .filter(it -> it.isOk() && !it.isPlain() && it.ended < pendingLostAfter(pending))
+                        .forEach(later -> require(
+                                later.shown().root().compareTo(root) >= 0,
+                                later,
+                                "it is undone by %s, which was pending before it began",
+                                pending)));
+    }
+
+    /** The ballots that keep a site's pending writes have gone with their disks. */
+    void loseBallots(int site, long nanos) {
+        ballotLosses.computeIfAbsent(site, first -> new TreeSet<>()).add(nanos);
+    }
+
+    private long pendingLostAfter(KeyRequest pending) {
+        return Optional.ofNullable(ballotLosses.get(pending.site))
+                .map(losses -> losses.ceiling(pending.began))
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Once the sites agree, a read has all that any of them acknowledged before it. */

@@ -136,6 +136,10 @@ final class RoundClients implements AutoCloseable {
     }
 
     private void hear(KeyRequest request, HttpResponse<String> answer) {
+        if (isPending(answer)) {
+            request.hearPending(Optional.empty(), System.nanoTime());
+            return;
+        }
         Optional<String> tag = answer.headers().firstValue("ETag");
         Told told =
                 switch (answer.statusCode() == 200 ? "" : field(answer, "code")) {
@@ -149,7 +153,7 @@ final class RoundClients implements AutoCloseable {
         request.hear(told, System.nanoTime());
     }
 
-    /** Empty if the outcome is unknown. */
+    /** Empty if nothing is known of the outcome. */
     private Optional<HttpResponse<String>> send(
             int site, RandomGenerator random, String path, HttpRequest.Builder call) {
         List<URI> own = requireNonNull(servers.servers().get(run.sites().get(site)));
@@ -158,14 +162,18 @@ final class RoundClients implements AutoCloseable {
                 .timeout(Duration.ofSeconds(4))
                 .build();
         Optional<HttpResponse<String>> answer = http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
-                .handle((response, failure) ->
-                        Optional.ofNullable(response).filter(it -> it.statusCode() != 503 && it.statusCode() != 429))
+                .handle((response, failure) -> Optional.ofNullable(response)
+                        .filter(it -> isPending(it) || (it.statusCode() != 503 && it.statusCode() != 429)))
                 .join();
-        if (answer.isEmpty()) {
+        if (answer.isEmpty() || isPending(answer.get())) {
             unanswered.incrementAndGet();
             RetryingCalls.sleep(Duration.ofMillis(100));
         }
         return answer;
+    }
+
+    private static boolean isPending(HttpResponse<String> answer) {
+        return answer.statusCode() == 503 && field(answer, "code").equals("write-pending");
     }
 
     private static String field(HttpResponse<String> answer, String name) {
