@@ -42,6 +42,7 @@ import dev.decant.server.api.DocumentWrites;
 import dev.decant.server.api.WriteOrder;
 import dev.decant.server.api.WriteRequest;
 import dev.decant.server.http.Caller;
+import dev.decant.server.http.Problem;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
 import dev.decant.sim.World;
@@ -62,6 +63,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +198,49 @@ class DocumentWritesTest {
 
         assumeTrue(refusal != null, "expected to fail: nothing records a plain write's reservation");
         assertThat(refusal).hasMessageContaining("another request has had this reservation");
+    }
+
+    @Test
+    void aCrowdOfFailedWritesGetsOnlySoManyBallots() {
+        failRowsOfTheTable();
+        byte[] large = ("{\"x\":\"" + "x".repeat(900_000) + "\"}").getBytes(UTF_8);
+
+        List<String> codes = world.await(
+                Async.map(IntStream.range(0, 20).boxed().toList(), i -> codeOfAPut(Key.of("k" + i), large)));
+
+        assertThat(codes).containsOnly("write-pending", "unavailable");
+        assertThat(Collections.frequency(codes, "write-pending")).isEqualTo(9);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(world.await(codeOfAPut(KEY, large))).isEqualTo("write-pending");
+    }
+
+    @Test
+    void silentBallotGroupsHoldBackOneFailureForASecondAndTheNextNotAtAll() {
+        failRowsOfTheTable();
+        world.nodes().network().intercept(request -> {
+            boolean isVote = request.call().kind().name().equals("vote");
+            if (isVote) {
+                world.nodes().park(request::serve);
+            }
+            return isVote;
+        });
+
+        for (Duration longest : List.of(Duration.ofMillis(1200), Duration.ofMillis(200))) {
+            long began = fast.machine().nanos();
+            assertThat(world.await(codeOfAPut(KEY, DOCUMENT))).isEqualTo("unavailable");
+            assertThat(Duration.ofNanos(fast.machine().nanos() - began)).isLessThan(longest);
+        }
+    }
+
+    private void failRowsOfTheTable() {
+        world.backend()
+                .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
+                        .filter(refused -> call.payload().stream().anyMatch(Row.class::isInstance)));
+    }
+
+    private CompletableFuture<String> codeOfAPut(Key key, byte[] document) {
+        return two.write(TABLE, key, document, null, () -> true)
+                .handle((version, failure) -> Problem.of(failure).code());
     }
 
     /** Its large patches are applied when the test runs them. */
