@@ -134,7 +134,10 @@ final class Transport {
             return failedFuture(
                     mayTakeEffect && !Refused.isRuling(problem.code())
                             ? new Unanswered(
-                                    "one try went unanswered, and then: " + problem.getMessage(), true, isPending, problem)
+                                    "one try went unanswered, and then: " + problem.getMessage(),
+                                    true,
+                                    isPending,
+                                    problem)
                             : problem);
         }
 

@@ -178,7 +178,8 @@ class DecantClientTest {
 
         assertThatExceptionOfType(Unanswered.class).isThrownBy(put::execute).matches(Unanswered::isPending);
         assertThatExceptionOfType(Unanswered.class).isThrownBy(put::execute).matches(it -> !it.isPending());
-        assertThat(client.batch(List.of(Op.delete("t", "k"), Op.delete("t", "j"))).execute())
+        assertThat(client.batch(List.of(Op.delete("t", "k"), Op.delete("t", "j")))
+                        .execute())
                 .extracting(Op.Result::isPending)
                 .containsExactly(true, false);
     }

@@ -53,7 +53,8 @@ final class Bequests implements FailedWrites {
         CompletableFuture<Boolean> told = new CompletableFuture<>();
         CompletableFuture<Void> ended = Async.bestEffort(setting.views()
                 .hold(table)
-                .thenCompose(held -> leave(new Subject(table.name(), held.view().incarnation(), row.key()), held, row, told))
+                .thenCompose(
+                        held -> leave(new Subject(table.name(), held.view().incarnation(), row.key()), held, row, told))
                 .thenRun(() -> told.complete(true)));
         loop.after(PATIENCE, () -> {
             if (told.complete(false)) {
@@ -69,7 +70,8 @@ final class Bequests implements FailedWrites {
     }
 
     private CompletableFuture<?> leave(Subject subject, TableViews.Held held, Row row, CompletableFuture<?> told) {
-        // The view is checked after the promise. A collection has then either shown its floor here, or will finish or outbid this ballot.
+        // The view is checked after the promise. A collection has then either shown its floor here, or will finish or
+        // outbid this ballot.
         return new BlindRound(loop, setting.ballots(), subject.record())
                 .propose(last -> held.stands().get().thenApply(stands -> {
                     if (!stands || row.isRootedUpTo(held.view().markers().expired())) {

@@ -86,6 +86,12 @@ record SmallLimits(
         return logBacklog == 2 ? 1 : Limits.super.rulingsInRecord();
     }
 
+    /** Without any, failed writes land as late as they can. */
+    @Override
+    public long bytesInBequests() {
+        return tablesPerAnnouncement == 1 ? 0 : Limits.super.bytesInBequests();
+    }
+
     @Override
     public Duration epochLength() {
         return countStep();

@@ -20,7 +20,8 @@ record StoryWorld(
         World world, Deployment deployment, InvariantChecker invariantChecker, Client client, WireTraps wire) {
     static final String TABLE = "t";
 
-    private record StoryLimits(int logBacklog, Duration roundRest, Duration epochLength) implements Limits {}
+    private record StoryLimits(int logBacklog, Duration roundRest, Duration epochLength, long bytesInBequests)
+            implements Limits {}
 
     private record NodeLimits(long logBytes, int leastFileBytes, int pageBytes) implements StoreLimits {}
 
@@ -41,7 +42,8 @@ record StoryWorld(
         Limits limits = new StoryLimits(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
                 deploy.duration("round-rest", Limits.STANDARD.roundRest()),
-                deploy.duration("epoch", Limits.STANDARD.epochLength()));
+                deploy.duration("epoch", Limits.STANDARD.epochLength()),
+                deploy.has("without-bequests") ? 0 : Limits.STANDARD.bytesInBequests());
         Deployment deployment = new Deployment(
                 world,
                 new Deployment.Shape(
