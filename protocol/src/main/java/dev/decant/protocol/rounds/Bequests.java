@@ -51,11 +51,11 @@ final class Bequests implements FailedWrites {
         }
         bytesTaken += bytes;
         CompletableFuture<Boolean> told = new CompletableFuture<>();
-        CompletableFuture<Void> ended = Async.bestEffort(setting.views()
+        CompletableFuture<Void> ended = Async.bestEffort(Rounds.unlessGone(setting.views()
                 .hold(table)
                 .thenCompose(
                         held -> leave(new Subject(table.name(), held.view().incarnation(), row.key()), held, row, told))
-                .thenRun(() -> told.complete(true)));
+                .thenRun(() -> told.complete(true))));
         loop.after(PATIENCE, () -> {
             if (told.complete(false)) {
                 overdue++;
