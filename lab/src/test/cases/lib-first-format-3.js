@@ -1,4 +1,4 @@
-// Shared by the cases that begin on 321ddb68, the first release with format 3. Not a case itself.
+// Shared by the cases that begin on an earlier release with format 3, of which 321ddb68 was the first. Not a case itself.
 'use strict';
 const {fs, dir, east, west, execFileSync, spawnSync, must, promise, now, write} = require('./lib');
 const {release, ready, same, answer, contents, reaches, move, keys} = require('./lib-upgrade');
@@ -6,17 +6,35 @@ const {filled, history} = require('./lib-history'), {within} = require('./lib-re
 const old = (...args) => execFileSync(`${release(process.env.FROM_COMMIT ?? '321ddb68')}/decant`, [...args, '--dir', dir], {stdio: 'pipe'});
 const JARS = `${dir}/lib/this-release`, MOVERS_PORT = 8280, PATCH = {'content-type': 'application/merge-patch+json'};
 
+const THIS_RELEASE = /^  <version>(.*)</m.exec(fs.readFileSync('pom.xml', 'utf8'))[1];
+const argsOf = p => `${dir}/conf/${p.name}/java.args`, earlierArgs = new Map();
+
 /** The process's next start is on this checkout's jars, with the configuration that the earlier release wrote. */
 function install(p) {
-  if (!fs.existsSync(JARS)) execFileSync('bash', ['-c', 'mkdir "$0" && cp cli/target/lib/*.jar "$0" && cp */target/decant-*-"$(./decant --version | cut -d" " -f2)".jar "$0"', JARS]);
-  const file = `${dir}/conf/${p.name}/java.args`, words = fs.readFileSync(file, 'utf8').split('\n');
+  if (!fs.existsSync(JARS)) execFileSync('bash', ['-c', 'mkdir "$0" && cp cli/target/lib/*.jar */target/decant-*-"$1".jar "$0"', JARS, THIS_RELEASE]);
+  if (!earlierArgs.has(p.name)) earlierArgs.set(p.name, fs.readFileSync(argsOf(p), 'utf8'));
+  const words = earlierArgs.get(p.name).split('\n');
   words[words.indexOf('-cp') + 1] = fs.readdirSync(JARS).map(jar => `${JARS}/${jar}`).join(':');
-  fs.writeFileSync(file, words.join('\n'));
+  fs.writeFileSync(argsOf(p), words.join('\n'));
 }
 
-async function awaitThisRelease(p) {
-  promise(await within(240, () => ready({url: p.url ?? `http://${p.address}:${MOVERS_PORT}`})), `${p.name} is not ready`);
-  must(spawnSync('ls', ['-l', `/proc/${now(p).pid}/fd`], {encoding: 'utf8'}).stdout.includes('/lib/this-release/'), `${p.name} still runs the earlier release`);
+/** Its next start is on the earlier release again. */
+const uninstall = p => fs.writeFileSync(argsOf(p), earlierArgs.get(p.name));
+
+const urlOf = p => p.url ?? `http://${p.address}:${MOVERS_PORT}`;
+async function awaitRelease(p, isThis) {
+  promise(await within(240, () => ready({url: urlOf(p)})), `${p.name} is not ready`);
+  must(spawnSync('ls', ['-l', `/proc/${now(p).pid}/fd`], {encoding: 'utf8'}).stdout.includes('/lib/this-release/') === isThis, `${p.name} runs the wrong release`);
+}
+const awaitThisRelease = p => awaitRelease(p, true), awaitEarlierRelease = p => awaitRelease(p, false);
+
+/** Until every site has the highest format level that this release knows. */
+async function awaitRise() {
+  for (const server of [east, west]) {
+    let level;
+    const hasRisen = async () => (level = (await answer(server, 'GET', '/v1/level')).json).current >= level.latest;
+    promise(await within(120, hasRisen), `the format level did not rise in ${server.site}: ${JSON.stringify(level)}`);
+  }
 }
 
 async function accepted(...request) {
@@ -82,4 +100,4 @@ async function storeEverything() {
   };
 }
 
-module.exports = {install, awaitThisRelease, storeEverything};
+module.exports = {THIS_RELEASE, install, uninstall, awaitThisRelease, awaitEarlierRelease, awaitRise, storeEverything};

@@ -1113,6 +1113,48 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/level:
+    get:
+      tags: [Sites]
+      operationId: getLevel
+      summary: Show the format level
+      description: It rises by itself once every node, server and mover runs a release that knows a higher one, and never falls.
+      x-role: reader
+      responses:
+        "200":
+          description: The level, and what its rise waits for.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Level"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/level/hold:
+    post:
+      tags: [Sites]
+      operationId: holdLevel
+      summary: Hold the format level
+      description: Once this has answered, the level stays where it is until it is resumed, so a rolling restart can be undone. It needs every site. `409 format-level-rising` if it may have come too late.
+      x-role: operator
+      responses:
+        "200":
+          description: The level, and what its rise waits for.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Level"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/level/resume:
+    post:
+      tags: [Sites]
+      operationId: resumeLevel
+      summary: End the hold of the format level
+      description: Once the level has risen, the earlier release can never run in this cluster again.
+      x-role: operator
+      responses:
+        "200":
+          description: The level, and what its rise waits for.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Level"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/retirements:
     post:
       tags: [Sites]
@@ -1430,6 +1472,7 @@ components:
         requestsPerSecond: {type: [integer, "null"], description: The reads and writes that it serves as a replica.}
         pendingCompactions: {type: [integer, "null"], description: Its replicas that have a flush or a compaction due or running.}
         filesSetAside: {type: [integer, "null"], description: The damaged replicas' folders that the node has yet to carry from and delete.}
+        release: {type: [string, "null"], description: Null if it does not answer.}
     NodeChange:
       type: object
       required: [name, site, ring, replicas, bytes, stranded]
@@ -1465,6 +1508,7 @@ components:
         cluster: {type: string, description: "The cluster's id, which is the same in all its sites."}
         server: {type: string}
         site: {type: string}
+        level: {$ref: "#/components/schemas/Level"}
         traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}
         placements:
           type: array
@@ -1506,7 +1550,7 @@ components:
                   type: object
                   allOf: [{$ref: "#/components/schemas/Traffic"}]
                   required: [name, role, url, ready, ageSeconds]
-                  properties: {name: {type: string}, role: {enum: [server, mover]}, url: {type: string}, ready: {type: boolean}, ageSeconds: {type: number}}
+                  properties: {name: {type: string}, role: {enum: [server, mover]}, url: {type: string}, ready: {type: boolean}, ageSeconds: {type: number}, release: {type: string, description: Absent if its site has not told.}}
     Batch:
       type: object
       required: [name, state, createdAt, moves, progress, etaSeconds, waitingFor, problems]
@@ -1538,6 +1582,14 @@ components:
         moves:
           type: array
           items: {type: object, properties: {line: {type: integer}, table: {type: string}, from: {$ref: "#/components/schemas/Shape"}, to: {$ref: "#/components/schemas/Shape"}, bytes: {type: integer}}}
+    Level:
+      type: object
+      required: [current, latest, held]
+      properties:
+        current: {type: integer}
+        latest: {type: integer, description: The highest level that the answering server knows.}
+        held: {type: boolean}
+        waitingFor: {type: array, items: {type: string}, description: "The nodes, servers and movers that keep it below `latest`, in words. The status leaves this out."}
     Background:
       type: object
       properties:
@@ -1615,6 +1667,8 @@ components:
         - {const: placement-not-empty, title: "409", description: It still holds tables or retained copies.}
         - {const: site-conflict, title: "409", description: "The site cannot be added: its name is retired, a retirement is under way, or it was added with other nodes."}
         - {const: site-silent, title: "409", description: "A retirement, or a change of a node, needs a site that is silent."}
+        - {const: format-level-too-low, title: "409", description: "The call needs a format level that the cluster has not reached. The detail names the processes that lag."}
+        - {const: format-level-rising, title: "409", description: "The hold may have come too late, as the level had begun to rise."}
         - {const: node-not-found, title: "404", description: No node has that name.}
         - {const: node-exists, title: "409", description: "The name is that of a node with another site, ring, rack or address."}
         - {const: node-removed, title: "409", description: The name is that of a node which has been removed.}

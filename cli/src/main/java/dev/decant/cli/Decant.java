@@ -15,6 +15,7 @@ import dev.decant.cli.verb.DocVerbs;
 import dev.decant.cli.verb.DoctorVerb;
 import dev.decant.cli.verb.FeedVerbs;
 import dev.decant.cli.verb.InitVerb;
+import dev.decant.cli.verb.LevelVerbs;
 import dev.decant.cli.verb.MoveVerbs;
 import dev.decant.cli.verb.NodeVerbs;
 import dev.decant.cli.verb.PlacementVerbs;
@@ -29,6 +30,7 @@ import dev.decant.cli.verb.TopVerb;
 import dev.decant.cluster.ClusterCommand;
 import dev.decant.cluster.deploy.DeployCommand;
 import dev.decant.lab.demo.DemoCommand;
+import dev.decant.protocol.level.Release;
 import dev.decant.server.DaemonCommand;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -49,7 +51,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "decant",
         description = "A JSON table store across sites, whose tables move while they stay live.",
-        version = "decant 0.7.0",
+        version = "decant " + Release.NAME,
         mixinStandardHelpOptions = true,
         usageHelpAutoWidth = true,
         usageHelpWidth = 100,
@@ -71,6 +73,7 @@ public final class Decant {
             BackgroundVerbs.class,
             NodeVerbs.class,
             SiteVerbs.class,
+            LevelVerbs.class,
             RepairVerbs.class,
             BackupVerb.class,
             RestoreVerb.class,

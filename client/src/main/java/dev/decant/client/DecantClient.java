@@ -65,6 +65,10 @@ public final class DecantClient {
         return new Background(transport);
     }
 
+    public Level level() {
+        return new Level(transport);
+    }
+
     public Repairs repairs() {
         return new Repairs(transport);
     }

@@ -4,7 +4,16 @@ import java.util.List;
 
 /** The whole cluster over the last few seconds, as one server sees it. A figure that it does not know is null. */
 public record Status(
-        String cluster, String server, String site, List<Site> sites, List<Placement> placements, Traffic traffic) {
+        String cluster,
+        String server,
+        String site,
+        List<Site> sites,
+        List<Placement> placements,
+        Traffic traffic,
+        Level level) {
+    /** See {@link dev.decant.client.Level.State}. */
+    public record Level(int current, int latest, boolean held) {}
+
     /** @param newsAgeSeconds how long ago the answering server last heard from this site */
     public record Site(
             String name, Double newsAgeSeconds, List<Member> processes, List<Disk> disks, List<Ring> rings) {}
@@ -41,7 +50,8 @@ public record Status(
             Double requestsPerSecond,
             Double readP99Millis,
             Double writeP99Millis,
-            Double moveMbPerSecond) {}
+            Double moveMbPerSecond,
+            String release) {}
 
     public record Disk(String placement, Long usedBytes, Long freeBytes) {}
 

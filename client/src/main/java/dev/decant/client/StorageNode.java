@@ -21,4 +21,5 @@ public record StorageNode(
         Long requestsPerSecond,
 
         Long pendingCompactions,
-        Long filesSetAside) {}
+        Long filesSetAside,
+        String release) {}

@@ -16,6 +16,7 @@
  *       StepWork} has the replicas fill, carry and purge.
  *   <li>{@code sites}: how the others go on without a site that is lost. {@code SiteFacts}.
  *   <li>{@code rounds}: conditional writes, patches and expiry, which no move depends on. {@code Round}.
+ *   <li>{@code level}: what a process may write beside programs of the release before. {@code ClusterLevel}.
  * </ol>
  *
  * <p>{@code support} has loops and an encoding, and no rules. Each rule that is easy to take for needless is a {@link

@@ -18,6 +18,7 @@ import dev.decant.server.api.DocumentWrites;
 import dev.decant.server.api.FeedRoutes;
 import dev.decant.server.api.GroupRoutes;
 import dev.decant.server.api.ImportThrottle;
+import dev.decant.server.api.LevelRoutes;
 import dev.decant.server.api.MoveRoutes;
 import dev.decant.server.api.NodeRoutes;
 import dev.decant.server.api.OpsRoutes;
@@ -95,9 +96,9 @@ final class ApiServer implements ProcessRole {
                 new ScanRoutes(role.documents(), role.counts(), renderer),
                 new TableRoutes(role.tables(), components.ports()),
                 new FeedRoutes(role.feeds(), writes.secrets(), renderer),
-                new MoveRoutes(role.moves(), components.reports()),
+                new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),
-                new BatchRoutes(role.batches(), role.plans(), components.reports()),
+                new BatchRoutes(role.batches(), role.plans()),
                 new BackgroundRoutes(role.background(), role.batches()),
                 new PlacementRoutes(role.plans(), new ClusterFounder(components.store())::withGroups),
                 new RepairRoutes(role.repairs(), role::reopen),
@@ -109,7 +110,9 @@ final class ApiServer implements ProcessRole {
                         components.reports(),
                         components.nodes(),
                         role.repairs(),
+                        components.store(),
                         () -> components.store().charters().get().thenApply(StoreAdmin::idOf)),
+                new LevelRoutes(components.store()),
                 new SiteRoutes(loop, components.settings(), components.reports(), role.repairs(), role.siteCommands()),
                 new NodeRoutes(components.settings(), components.nodes(), role.nodes()),
                 new GroupRoutes(components.settings(), components.nodes()),

@@ -117,8 +117,12 @@ public final class Deployment {
         return role.plans()
                 .placements()
                 .requireCompatible(placement)
-                .thenCompose(fits -> new ClusterFounder(requireNonNull(clients.get(role))).withGroups(placement))
+                .thenCompose(fits -> new ClusterFounder(clientOf(role)).withGroups(placement))
                 .thenCompose(role.plans().placements()::add);
+    }
+
+    public StoreClient clientOf(ServerRole role) {
+        return requireNonNull(clients.get(role));
     }
 
     public void listen(World.Listener listener) {

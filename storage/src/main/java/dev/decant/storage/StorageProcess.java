@@ -6,6 +6,7 @@ import dev.decant.os.ShortSlices;
 import dev.decant.os.StopSignal;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Tokens;
+import dev.decant.server.monitoring.ReleaseGauges;
 import dev.decant.storage.disk.Proofs;
 import dev.decant.storage.disk.RocksDisks;
 import dev.decant.storage.work.PacedWorkers;
@@ -94,6 +95,7 @@ final class StorageProcess {
                 config.credentials().forAnyCaller(),
                 StatusPort::isLocal);
         StorageGauges.register(meters, () -> report, disks, workers, budget);
+        ReleaseGauges.register(meters, node.level());
         loop.execute(() -> diskBudget.start(loop));
     }
 

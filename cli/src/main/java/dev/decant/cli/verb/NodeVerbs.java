@@ -122,7 +122,8 @@ public final class NodeVerbs {
                 "DISK FREE",
                 "REQUESTS/S",
                 "COMPACTIONS",
-                "SET ASIDE");
+                "SET ASIDE",
+                "RELEASE");
 
         for (StorageNode node : nodes) {
             columns.row(
@@ -136,7 +137,8 @@ public final class NodeVerbs {
                     Units.bytes(node.freeBytes()),
                     node.requestsPerSecond(),
                     node.pendingCompactions(),
-                    node.filesSetAside());
+                    node.filesSetAside(),
+                    node.release());
         }
         return columns;
     }

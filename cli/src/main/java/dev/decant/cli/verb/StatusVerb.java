@@ -9,8 +9,11 @@ import dev.decant.client.Status;
 import dev.decant.client.Status.Member;
 import dev.decant.client.Status.Ring;
 import dev.decant.client.Status.Site;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,20 +43,49 @@ public final class StatusVerb implements Runnable {
 
     private static String heading(Status status) {
         Status.Traffic traffic = status.traffic();
-        return "As seen by %s%n%s requests/s, p99 %s ms to read and %s ms to write, moving %s MB/s"
+        return "As seen by %s%s%n%s requests/s, p99 %s ms to read and %s ms to write, moving %s MB/s"
                 .formatted(
                         status.server(),
+                        level(status.level()),
                         Units.decimal(traffic.requestsPerSecond()),
                         Units.decimal(traffic.readP99Millis()),
                         Units.decimal(traffic.writeP99Millis()),
                         Units.decimal(traffic.moveMbPerSecond()));
     }
 
+    /** A server of release 0.6.0 tells of none. */
+    private static String level(Status.@Nullable Level level) {
+        return level == null ? "" : ", at " + LevelVerbs.inWords(level.current(), level.latest(), level.held());
+    }
+
+    /** Of its servers and movers. Where they differ, it names those that run each but the commonest. */
+    private static @Nullable String releases(Site site) {
+        Map<String, List<String>> names = site.processes().stream()
+                .filter(member -> member.release() != null)
+                .collect(Collectors.groupingBy(
+                        Member::release, TreeMap::new, Collectors.mapping(Member::name, Collectors.toList())));
+        return names.entrySet().stream()
+                .max(Comparator.comparingInt(it -> it.getValue().size()))
+                .map(most -> most.getKey()
+                        + names.entrySet().stream()
+                                .filter(it -> !it.getKey().equals(most.getKey()))
+                                .map(it -> "; " + it.getKey() + ": " + String.join(", ", it.getValue()))
+                                .collect(Collectors.joining()))
+                .orElse(null);
+    }
+
     private static String sites(Status status) {
-        var columns = Columns.headed("SITE", "NEWS", "SERVERS", "MOVERS", "NODES", "TROUBLE");
+        var columns = Columns.headed("SITE", "NEWS", "SERVERS", "MOVERS", "NODES", "RELEASE", "TROUBLE");
         for (Site site : status.sites()) {
             String news = site.newsAgeSeconds() == null ? "never" : Units.seconds(site.newsAgeSeconds()) + " old";
-            columns.row(site.name(), news, ready(site, "server"), ready(site, "mover"), nodes(site), trouble(site));
+            columns.row(
+                    site.name(),
+                    news,
+                    ready(site, "server"),
+                    ready(site, "mover"),
+                    nodes(site),
+                    releases(site),
+                    trouble(site));
         }
         return columns.toString();
     }

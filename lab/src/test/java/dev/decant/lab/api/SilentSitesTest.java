@@ -1,17 +1,13 @@
 package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
-import dev.decant.protocol.port.MetadataPartition;
-import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.PeriodicTask;
-import dev.decant.protocol.support.RecordCodec;
 import dev.decant.server.monitoring.SiteReports;
 import dev.decant.sim.World;
 import dev.decant.sim.machine.Machine;
@@ -41,45 +37,6 @@ class SilentSitesTest {
         mover.crash();
         world.runFor(Duration.ofSeconds(35));
         assertThat(world.await(here.silentAmong(List.of("west")))).containsExactly("west");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"old/0", "old/0+collects"})
-    void noMoveCollectsWhileAnySiteRunsAProcessOfAnEarlierRelease(String run) {
-        List<Machine> movers =
-                SITES.stream().map(site -> world.boot("mover", site)).toList();
-        Ports old = portsOf(world.boot("old", "west"));
-        PeriodicTask beats = new PeriodicTask(
-                old,
-                () -> SiteReports.EVERY,
-                () -> old.metadata()
-                        .write(
-                                MetadataPartition.ofSite("pulse"),
-                                List.of(new MetadataRow(
-                                        run,
-                                        old.loop().wallMicros(),
-                                        RecordCodec.out()
-                                                .text("{\"who\":{\"name\":\"old\"},\"atMillis\":%d}"
-                                                        .formatted(old.loop().wallMicros() / 1000))
-                                                .seal()))));
-        beats.start();
-        world.runFor(Duration.ofSeconds(1));
-        for (Machine mover : movers) {
-            SiteReports reports = reportsOn(mover);
-            new PeriodicTask(
-                            portsOf(mover),
-                            () -> SiteReports.EVERY,
-                            () -> reports.processes().thenCompose(reports::publish))
-                    .start();
-        }
-        SiteReports here = reportsOn(movers.get(0));
-
-        world.runFor(Duration.ofSeconds(30));
-        assertThatThrownBy(() -> world.await(here.requireAllCollect())).hasMessageContaining("a mover of west has");
-
-        beats.stop();
-        world.runFor(Duration.ofSeconds(30));
-        world.await(here.requireAllCollect());
     }
 
     private SiteReports reportsOn(Machine machine) {

@@ -3,7 +3,6 @@ package dev.decant.mover.groups;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
-import dev.decant.mover.membership.MoverMembership;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.port.Ports;
@@ -78,22 +77,7 @@ record StrayCopies(Ports ports, Settings settings, Catalog catalog, Copies copie
     /** The replica first saves all of its documents in {@code doubted/}. */
     CompletableFuture<Outcome> purge(Holder holder, Shard shard, BooleanSupplier wanted) {
         Carry carry = new Carry(shard, List.of(), false, WorkPriority.COMPACTION, 0).vouching(true);
-        return requireNoEarlierMover()
-                .thenCompose(none -> copies.replicas().errands().run(holder, ErasureCalls.PURGE_STRAY, carry, wanted));
-    }
-
-    /**
-     * Once a replica of its site has purged a stray, such a mover takes it for a copy of any table. It would hand the other
-     * replicas' rows to that table, or say that the stray is erased. A silent one counts too, as it may only be paused.
-     */
-    private CompletableFuture<Void> requireNoEarlierMover() {
-        return MetadataReads.all(
-                        ports, MoverMembership.PARTITION, settings.limits().partitionPageLines())
-                .thenAccept(runs -> {
-                    if (!runs.stream().allMatch(it -> it.key().endsWith(MoverMembership.KNOWS_STRAYS))) {
-                        throw new Unavailable("this site's movers of earlier releases to be replaced");
-                    }
-                });
+        return copies.replicas().errands().run(holder, ErasureCalls.PURGE_STRAY, carry, wanted);
     }
 
     /** A move that is paused here may have been begun by a retired site. */

@@ -23,9 +23,6 @@ public final class MoverMembership {
 
     public static final MetadataPartition PARTITION = Runs.Kind.MOVER.partition();
 
-    /** Ends the run of a mover that tells a purged stray from a table's copy. */
-    public static final String KNOWS_STRAYS = "s";
-
     private final Limits limits;
     private final String run;
     private final HeartbeatTable runs;

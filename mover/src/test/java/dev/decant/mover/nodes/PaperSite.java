@@ -110,7 +110,7 @@ final class PaperSite {
             if (!silent.contains(node)) {
                 reports.put(
                         node.name(),
-                        new NodeCalls.Report(node, "", own, used, disk - used, 0, 0, 0, List.of(), false, false));
+                        new NodeCalls.Report(node, "", own, used, disk - used, 0, 0, 0, List.of(), false, false, ""));
             }
         });
         return new SiteSurvey(

@@ -6,9 +6,11 @@ package dev.decant.protocol.level;
  * @param level the number of the highest {@link FormatLevel} that it knows
  */
 public record Release(String name, int level) {
-    public static final Release THIS = new Release("0.7.0", FormatLevel.LATEST.code());
+    public static final String NAME = "0.7.0";
 
-    /** Stands for any process that does not say what it runs, as releases up to this one do not. */
+    public static final Release THIS = new Release(NAME, FormatLevel.LATEST.code());
+
+    /** Stands for any process that does not say what it runs, which that release and earlier ones do not. */
     public static final Release UNTOLD = new Release("0.6.0", FormatLevel.OLDEST.code());
 
     /** From the fields of a call, which are empty if the release does not tell. */

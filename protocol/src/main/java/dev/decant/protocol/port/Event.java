@@ -64,6 +64,7 @@ public enum Event {
     TABLE_REPAIRED,
     SITE_FENCED,
     SITE_STOPPED,
+    LEVEL_RAISED,
     STEP_FAILED,
     /** A bug: something failed that was not a port. It halts one move or one request, never the process. */
     INVARIANT_BROKEN

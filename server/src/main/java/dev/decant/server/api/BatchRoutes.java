@@ -17,7 +17,6 @@ import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.server.monitoring.SiteReports;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applying plans, and showing and steering the batches that they make. */
-public record BatchRoutes(BatchCommands batches, PlanCommands plans, SiteReports reports) implements RouteGroup {
+public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements RouteGroup {
     private static final int PLAN_BYTES = 16 << 20;
 
     /**
@@ -133,19 +132,11 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans, SiteReports
         MovePlan plan = MovePlan.parse(submission.plan());
         CompletableFuture<Reply> reply = Boolean.TRUE.equals(submission.dryRun())
                 ? batches.preview(plan).thenCompose(review -> preview(plan, review))
-                : requireReleases(plan)
-                        .thenCompose(allowed -> batches.apply(plan, call.grant().actor()))
-                        .thenApply(batch -> Reply.json(202, Shown.of(batch)));
+                : batches.apply(plan, call.grant().actor()).thenApply(batch -> Reply.json(202, Shown.of(batch)));
         return reply.exceptionallyCompose(failure -> Async.cause(failure) instanceof InvalidPlan bad
                 ? CompletableFuture.completedFuture(
                         Problem.invalid("bad-plan", bad.getMessage()).reply(Map.of("problems", bad.problems())))
                 : CompletableFuture.failedFuture(failure));
-    }
-
-    private CompletableFuture<Void> requireReleases(MovePlan plan) {
-        return plan.moves().stream().anyMatch(it -> it.collect().isPresent())
-                ? reports.requireAllCollect()
-                : Async.done();
     }
 
     private CompletableFuture<Reply> preview(MovePlan plan, Optional<PlanValidator> review) {

@@ -8,7 +8,6 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
@@ -17,7 +16,6 @@ import dev.decant.server.http.Route;
 import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
-import dev.decant.server.monitoring.SiteReports;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +25,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Starting, showing and steering moves. */
-public record MoveRoutes(MoveCommands moves, SiteReports reports) implements RouteGroup {
+public record MoveRoutes(MoveCommands moves) implements RouteGroup {
     private static final String ONE = "/v1/tables/{table}/moves/{id}";
     private static final TablePrefixFilter LISTING = new TablePrefixFilter("moves");
     private static final List<String> STATES = Stream.concat(
@@ -83,8 +81,7 @@ public record MoveRoutes(MoveCommands moves, SiteReports reports) implements Rou
                 terms,
                 call.idempotencyKey());
         TableRef table = InputValidation.table(call);
-        return (terms.collect().isPresent() ? reports.requireAllCollect() : Async.done())
-                .thenCompose(allowed -> moves.start(table, request, call.grant().actor()));
+        return moves.start(table, request, call.grant().actor());
     }
 
     private CompletableFuture<MoveStatus> cancel(ApiCall call) {

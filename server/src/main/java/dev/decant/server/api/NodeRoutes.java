@@ -63,7 +63,8 @@ public record NodeRoutes(Settings settings, NodeMonitor monitor, NodeChanges cha
             @Nullable Long requestsPerSecond,
 
             @Nullable Long pendingCompactions,
-            @Nullable Long filesSetAside) {}
+            @Nullable Long filesSetAside,
+            @Nullable String release) {}
 
     record NodeList(List<ShownNode> nodes) {}
 
@@ -146,7 +147,8 @@ public record NodeRoutes(Settings settings, NodeMonitor monitor, NodeChanges cha
                 known(figures.freeBytes()),
                 known(figures.requestsPerSecond()),
                 known(figures.pendingCompactions()),
-                known(figures.filesSetAside()));
+                known(figures.filesSetAside()),
+                node.release());
     }
 
     private static @Nullable Long known(long figure) {

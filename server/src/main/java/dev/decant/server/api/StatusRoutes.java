@@ -5,11 +5,13 @@ import dev.decant.mover.agreement.RepairWatermark;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import dev.decant.server.monitoring.FarReleases;
 import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.NodeMonitor.RingView;
 import dev.decant.server.monitoring.RingHealth;
@@ -19,6 +21,7 @@ import dev.decant.server.monitoring.SiteReports.Process;
 import dev.decant.server.monitoring.SiteReports.Report;
 import dev.decant.server.monitoring.SystemTraffic;
 import dev.decant.server.monitoring.TrafficHistory;
+import dev.decant.store.catalog.StoreClient;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,7 @@ public record StatusRoutes(
         SiteReports reports,
         NodeMonitor nodes,
         RepairRequests repairs,
+        StoreClient store,
         Supplier<CompletableFuture<String>> cluster)
         implements RouteGroup {
     record Site(
@@ -56,6 +60,7 @@ public record StatusRoutes(
             String cluster,
             String server,
             String site,
+            LevelRoutes.Level level,
             List<Site> sites,
             List<Placement> placements,
             @Nullable SystemTraffic traffic) {
@@ -65,6 +70,7 @@ public record StatusRoutes(
                     cluster,
                     server,
                     site,
+                    level,
                     sites.stream()
                             .map(it -> new Site(it.name(), it.newsAgeSeconds(), List.of(), List.of(), List.of()))
                             .toList(),
@@ -88,7 +94,10 @@ public record StatusRoutes(
         return cluster.get()
                 .thenCompose(id -> nodes.look()
                         .thenCompose(this::sites)
-                        .thenCombine(repairs.agreement(call.sentAt()), (sites, agreed) -> summarize(id, sites, agreed)))
+                        .thenCompose(sites -> LevelRoutes.Level.of(store)
+                                .thenCombine(
+                                        repairs.agreement(call.sentAt()),
+                                        (level, agreed) -> summarize(id, level, sites, agreed))))
                 .thenApply(status -> Reply.json(200, call.grant().coversAllTables() ? status : status.outline()));
     }
 
@@ -98,7 +107,14 @@ public record StatusRoutes(
                         reports.processes(),
                         (heard, here) -> settings.sites().stream()
                                 .map(name -> site(name, heard.get(name), here, NodeMonitor.health(rings, name)))
-                                .toList());
+                                .toList())
+                .thenCompose(sites -> Async.map(sites, this::withReleases));
+    }
+
+    private CompletableFuture<Site> withReleases(Site site) {
+        return new FarReleases(store)
+                .addTo(site.name, site.processes)
+                .thenApply(all -> new Site(site.name, site.newsAgeSeconds, all, site.disks, site.rings));
     }
 
     private Site site(String name, @Nullable Report report, List<Process> here, List<RingHealth> rings) {
@@ -113,7 +129,8 @@ public record StatusRoutes(
         return new Site(name, age, report.processes(), disks, rings);
     }
 
-    private Status summarize(String id, List<Site> sites, Map<String, RepairWatermark> agreed) {
+    private Status summarize(
+            String id, LevelRoutes.Level level, List<Site> sites, Map<String, RepairWatermark> agreed) {
         List<Placement> all = reports.placements().stream()
                 .sorted()
                 .map(name -> placement(
@@ -123,7 +140,7 @@ public record StatusRoutes(
                                 .toList(),
                         agreementOf(PlacementName.shorten(name), agreed)))
                 .toList();
-        return new Status(id, settings.name(), settings.site(), sites, all, traffic(sites));
+        return new Status(id, settings.name(), settings.site(), level, sites, all, traffic(sites));
     }
 
     /** Tables show the short name, also those on a closed placement that had it before. */

@@ -1,5 +1,6 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.protocol.level.Release;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param state {@link #UP}, {@link #CATCHING_UP}, {@link #DRAINING}, {@link #DRAINED}, or {@link #DOWN}, which is also how a node looks that is beyond a cut or has a failed disk
  * @param replicas those that it holds or is getting
  * @param isFull whether any of them refuses rows for want of room
+ * @param release null if it does not answer
  */
 public record NodeStatus(
         String name,
@@ -20,6 +22,7 @@ public record NodeStatus(
         Standing.Stage stage,
         int replicas,
         boolean isFull,
+        @Nullable String release,
         Figures figures) {
     public static final String UP = "up";
     public static final String CATCHING_UP = "catching-up";
@@ -55,6 +58,7 @@ public record NodeStatus(
                 stage,
                 replicas,
                 isFull,
+                report == null ? null : report.release().isEmpty() ? Release.UNTOLD.name() : report.release(),
                 figures);
     }
 

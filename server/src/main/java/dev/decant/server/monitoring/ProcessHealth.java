@@ -1,5 +1,6 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.protocol.level.Release;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
@@ -15,14 +16,21 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Every five seconds a process writes down how it is. No promise rests on that. */
 public final class ProcessHealth {
     static final Duration EVERY = Duration.ofSeconds(5);
     static final MetadataPartition PARTITION = MetadataPartition.ofSite("pulse").keptFor(Duration.ofMinutes(10));
 
-    /** Ends the key of each process that collects safely. Earlier ones refuse a new field, and look for the second word. */
-    static final String COLLECTS = "+safely+collects";
+    /**
+     * A report's key is {@code NAME/RANDOM+RELEASE} and this, as release 0.6.0 refuses a new field in the report itself. Its movers
+     * take a process whose key ends otherwise for one of an even earlier release.
+     */
+    private static final String MARK = "+safely+collects";
+
+    private static final Pattern RELEASE = Pattern.compile("/[0-9a-f]+\\+([^+/]+)" + Pattern.quote(MARK) + "$");
 
     public record Who(String name, String role, String url) {
         public Who {
@@ -69,7 +77,7 @@ public final class ProcessHealth {
         this.copiedBytes = copiedBytes;
         this.beats = new PeriodicTask(ports, () -> EVERY, this::beat);
         this.run = who.name() + "/"
-                + HexFormat.of().toHexDigits(ports.loop().random().nextInt()) + COLLECTS;
+                + HexFormat.of().toHexDigits(ports.loop().random().nextInt()) + "+" + Release.THIS.name() + MARK;
         this.lastAt = ports.loop().nanos();
         FunctionCounter.builder("decant.copied.bytes", copiedBytes, LongSupplier::getAsLong)
                 .description("Logical bytes that this process has copied for moves")
@@ -78,6 +86,12 @@ public final class ProcessHealth {
                 .description("Whether /readyz says yes; for a server, that it holds its lease")
                 .tag("role", who.role())
                 .register(meters);
+        ReleaseGauges.register(meters, ports.level());
+    }
+
+    static String releaseOf(String key) {
+        Matcher told = RELEASE.matcher(key);
+        return told.find() ? told.group(1) : Release.UNTOLD.name();
     }
 
     public void start() {

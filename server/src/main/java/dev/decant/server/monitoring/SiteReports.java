@@ -1,10 +1,11 @@
 package dev.decant.server.monitoring;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.decant.mover.config.Settings;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.json.Json;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One mover of each site sums up the site's health reports and disks in one line, and only that line crosses to the others.
@@ -28,15 +30,10 @@ public final class SiteReports {
     public static final Duration EVERY = Duration.ofSeconds(3);
 
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("site-reports");
-    private static final MetadataPartition COLLECTING = MetadataPartition.everywhere("sites-that-collect");
-    /** The stamp of a site's line there. Earlier releases write 1. */
-    private static final long ALL_COLLECT_SAFELY = 2;
-
-    private static final int REPORTS_BETWEEN_NOTES = 100;
     private static final Duration RECENT = Duration.ofSeconds(30);
     private static final Duration LONGEST_WATCH = EVERY.multipliedBy(3);
     private static final Duration WATCH_POLL = Duration.ofMillis(500);
-    private static final int MOST_HEALTH_ROWS = 4096;
+    static final int MOST_HEALTH_ROWS = 4096;
     private static final Duration SILENT_AFTER =
             ProcessHealth.EVERY.multipliedBy(2).plusSeconds(1);
 
@@ -53,10 +50,36 @@ public final class SiteReports {
             double requestsPerSecond,
             double readP99Millis,
             double writeP99Millis,
-            double moveMbPerSecond) {
+            double moveMbPerSecond,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String release) {
+        Process withRelease(@Nullable String other) {
+            return new Process(
+                    name,
+                    role,
+                    url,
+                    ready,
+                    ageSeconds,
+                    requestsPerSecond,
+                    readP99Millis,
+                    writeP99Millis,
+                    moveMbPerSecond,
+                    other);
+        }
+
         public Process withoutAge() {
             return new Process(
-                    name, role, url, ready, 0, requestsPerSecond, readP99Millis, writeP99Millis, moveMbPerSecond);
+                    name,
+                    role,
+                    url,
+                    ready,
+                    0,
+                    requestsPerSecond,
+                    readP99Millis,
+                    writeP99Millis,
+                    moveMbPerSecond,
+                    release);
         }
     }
 
@@ -75,7 +98,6 @@ public final class SiteReports {
     private final Supplier<Collection<String>> placements;
     private Map<String, Sighting> sightings = Map.of();
     private long lookedAt;
-    private int reportsUntilNote;
 
     public SiteReports(Ports ports, Settings settings, Supplier<Collection<String>> placements) {
         this.ports = ports;
@@ -129,7 +151,6 @@ public final class SiteReports {
         boolean anotherDoes = processes.stream()
                 .anyMatch(it ->
                         it.ready() && "mover".equals(it.role()) && it.name().compareTo(settings.name()) < 0);
-        noteIfAllCollect();
         return anotherDoes
                 ? Async.done()
                 : disks().thenCompose(disks -> write(processes, disks))
@@ -137,37 +158,20 @@ public final class SiteReports {
                         .thenCompose(all -> history().add(all.values()));
     }
 
-    private void noteIfAllCollect() {
-        long now = ports.loop().nanos();
-        boolean allDo = sightings.entrySet().stream()
-                .allMatch(it -> it.getKey().endsWith(ProcessHealth.COLLECTS)
-                        || now - it.getValue().nanos() > SILENT_AFTER.toNanos());
-        if (allDo && reportsUntilNote-- <= 0) {
-            Async.detach(ports.metadata()
-                    .write(COLLECTING, List.of(new MetadataRow(settings.site(), ALL_COLLECT_SAFELY, new byte[0])))
-                    .thenRun(() -> reportsUntilNote = REPORTS_BETWEEN_NOTES));
-        }
-    }
-
-    /** A mover of 0.4.0 could drop a write that only a silent replica has, and a server of 0.5.0 could leave an old marker. */
-    public CompletableFuture<Void> requireAllCollect() {
-        return ports.metadata().read(COLLECTING, "", MOST_HEALTH_ROWS).thenAccept(lines -> {
-            List<String> unready = new ArrayList<>(settings.sites());
-            lines.stream().filter(it -> it.stamp() >= ALL_COLLECT_SAFELY).forEach(it -> unready.remove(it.key()));
-            if (!unready.isEmpty()) {
-                throw new Unavailable("a move can collect once a mover of " + String.join(", ", unready)
-                        + " has found no server or mover of an earlier release running in its site");
-            }
-        });
-    }
-
     /** Above the last report, so that one from a fast clock does not hide those after it. */
     private CompletableFuture<Void> write(List<Process> processes, List<Disk> disks) {
         return ports.metadata().read(PARTITION, settings.site(), 1).thenCompose(last -> {
             long stamp = 1 + last.stream().mapToLong(MetadataRow::stamp).max().orElse(0);
-            Report report = new Report(ports.loop().wallMicros() / 1000, processes, disks);
+            Report report = new Report(ports.loop().wallMicros() / 1000, readableByAll(processes), disks);
             return ports.metadata().write(PARTITION, List.of(new MetadataRow(settings.site(), stamp, encode(report))));
         });
+    }
+
+    /** Release 0.6.0 refuses a report with a field that it does not know. */
+    private List<Process> readableByAll(List<Process> processes) {
+        return ports.level().hasReached(FormatLevel.V4)
+                ? processes
+                : processes.stream().map(it -> it.withRelease(null)).toList();
     }
 
     /** This site's, by name. Of a process that was restarted, the run that was heard last. */
@@ -183,7 +187,10 @@ public final class SiteReports {
                             seen.put(line.key(), sighting);
                             byName.merge(
                                     beat.who().name(),
-                                    describe(beat, Duration.ofNanos(ports.loop().nanos() - sighting.nanos())),
+                                    describe(
+                                            beat,
+                                            ProcessHealth.releaseOf(line.key()),
+                                            Duration.ofNanos(ports.loop().nanos() - sighting.nanos())),
                                     (one, other) -> one.ageSeconds() <= other.ageSeconds() ? one : other);
                         });
                     }
@@ -205,7 +212,7 @@ public final class SiteReports {
         return new Sighting(line.stamp(), before == null ? at : Math.max(at, lookedAt));
     }
 
-    private static Process describe(ProcessHealth.Beat beat, Duration age) {
+    private static Process describe(ProcessHealth.Beat beat, String release, Duration age) {
         boolean heard = age.compareTo(SILENT_AFTER) < 0;
         double weight = heard ? 1 : 0;
         return new Process(
@@ -217,7 +224,8 @@ public final class SiteReports {
                 weight * beat.requestsPerSecond(),
                 weight * beat.readP99Millis(),
                 weight * beat.writeP99Millis(),
-                weight * beat.moveMbPerSecond());
+                weight * beat.moveMbPerSecond(),
+                release);
     }
 
     private CompletableFuture<List<Disk>> disks() {

@@ -43,7 +43,8 @@ class NodeMonitorTest {
                                     0,
                                     List.of(),
                                     false,
-                                    false));
+                                    false,
+                                    ""));
                 }
             }
             groups.add(new Group(groups.size(), "", false, word.length(), holders));

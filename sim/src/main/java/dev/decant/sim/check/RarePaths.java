@@ -16,6 +16,7 @@ public final class RarePaths {
             Event.CORRUPT_ROW,
             Event.REPLICAS_DIFFERED,
             Event.MARKERS_KEPT,
+            Event.LEVEL_RAISED,
             Event.DOUBTED_ROWS_KEPT,
             Event.FILE_BUILT_AGAIN);
 

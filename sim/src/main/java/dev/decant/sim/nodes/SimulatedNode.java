@@ -134,7 +134,12 @@ public final class SimulatedNode {
     public void restart() {
         if (machine.isCrashed() && !isDead) {
             note("starts again");
-            boot();
+            try {
+                boot();
+            } catch (IllegalArgumentException refused) {
+                machine.crash();
+                throw refused;
+            }
         }
     }
 
@@ -171,8 +176,9 @@ public final class SimulatedNode {
                         workers,
                         store.eventsOf(machine)),
                 self,
-                store.accessOfNodeIn(self.site()),
+                store.accessOf(self),
                 store.shape().limits());
+        store.releases().started(machine, self.site(), node.level());
         machine.afterEachTask(() -> store.trios().afterTaskOf(this));
         machine.execute(node::start);
         store.network().listen(machine, self.ring(), node);

@@ -50,8 +50,15 @@ import java.util.stream.Stream;
 
 /** The real nodes of all sites, and the network between them. */
 public final class SimulatedStore extends Backend {
-    /** @param rings how many nodes each has in a site. Beside the catalog's, each has a placement of its name */
-    public record Shape(Map<String, Integer> rings, Duration lease, StoreLimits limits) {
+    /**
+     * @param rings how many nodes each has in a site. Beside the catalog's, each has a placement of its name
+     * @param release the one that all machines begin with
+     */
+    public record Shape(Map<String, Integer> rings, Duration lease, StoreLimits limits, Release release) {
+        public Shape(Map<String, Integer> rings, Duration lease, StoreLimits limits) {
+            this(rings, lease, limits, Release.THIS);
+        }
+
         public Shape {
             rings = new TreeMap<>(rings);
         }
@@ -79,7 +86,8 @@ public final class SimulatedStore extends Backend {
     private final Set<String> fenced = new HashSet<>();
     private final Function<Machine, EventListener> events;
     private long aheadMicros;
-    private Release founding = Release.THIS;
+    private final Releases releases;
+    private Release founding;
 
     /** The last site, if the cluster is founded without it. */
     private int latecomer = -1;
@@ -97,6 +105,8 @@ public final class SimulatedStore extends Backend {
         this.sites = sites;
         this.shape = shape;
         this.events = events;
+        releases = new Releases(shape.release());
+        founding = shape.release();
         network = new SimulatedNetwork(this, sites.size());
         onWrite(call -> call.facts(Fact.Reached.class)
                 .forEach(step -> step.order().target().ifPresent(storages::add)));
@@ -190,7 +200,8 @@ public final class SimulatedStore extends Backend {
 
     public Connection connect(Machine machine, WakeupChannel wakeups, EventListener listener, Duration lease) {
         SimulatedNetwork.Endpoint endpoint = network.endpoint(machine);
-        StoreClient client = client(machine, endpoint, listener, lease, Release.THIS);
+        StoreClient client = client(machine, endpoint, listener, lease, releases.of(machine.toString()));
+        releases.started(machine, sites.get(machine.site()), client.level());
         return new Connection(
                 client, new WatchedPorts(this, machine, endpoint, StorePorts.of(client, wakeups)).ports());
     }
@@ -199,6 +210,10 @@ public final class SimulatedStore extends Backend {
     public StoreClient clientIn(int site) {
         Machine machine = new Machine(sites.get(site) + "-operator", site, timeline(), random(), trace());
         return client(machine, network.endpoint(machine), events.apply(machine));
+    }
+
+    public Releases releases() {
+        return releases;
     }
 
     public Shape shape() {
@@ -414,8 +429,8 @@ public final class SimulatedStore extends Backend {
         return events.apply(machine);
     }
 
-    StoreAccess accessOfNodeIn(String site) {
-        return access(site, sites, shape.lease(), Release.THIS);
+    StoreAccess accessOf(NodeRef node) {
+        return access(node.site(), sites, shape.lease(), releases.of(node.name()));
     }
 
     private StoreClient client(Machine machine, Network endpoint, EventListener listener) {

@@ -11,6 +11,7 @@ import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.check.Violation;
 import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.LevelHold;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -79,6 +80,7 @@ public final class Story {
             case "join" -> answer(background.remove());
             case "seen" -> say(timesSeen(words.word(1)) > 0 ? "yes" : "no");
             case "waits" -> say(waitOf(words.word(1)));
+            case "rise" -> rise();
             case "end" -> end();
             default -> act(words);
         }
@@ -99,7 +101,9 @@ public final class Story {
     }
 
     private void act(StoryCommand words) {
-        if (!Requests.VERBS.contains(words.verb())) {
+        if (ReleaseCommands.VERBS.contains(words.verb())) {
+            say(new ReleaseCommands(stage).run(words));
+        } else if (!Requests.VERBS.contains(words.verb())) {
             faults.run(words);
         } else if (words.has("&")) {
             background.add(requests.run(words));
@@ -122,6 +126,7 @@ public final class Story {
                         .map(NodeCalls.ReplicaReport::votes)
                         .reduce(Boolean::logicalAnd)
                         .orElse(false));
+            case "level" -> ending.eventually("P4", new ReleaseCommands(stage)::unrisen);
             case "machines" -> ending.awaitMachines();
             case "document" -> ending.eventually("P1", () -> unread(words.word(2), words.word(3)));
             case "site" -> ending.eventually("P4", ending::unjoined);
@@ -129,6 +134,11 @@ public final class Story {
             case "agreement" -> ending.eventually("P3", ending::disagreement);
             default -> ending.eventually("P4", () -> shortOf(words));
         }
+    }
+
+    private void rise() {
+        world.await(new LevelHold(world.nodes().clientIn(0)).release());
+        await(StoryCommand.of("await level"));
     }
 
     private void awaitCue(Supplier<Boolean> cue) {

@@ -2,6 +2,7 @@ package dev.decant.sim.story;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.level.Release;
 import dev.decant.protocol.row.Storage;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.SimulatedProcess;
@@ -9,6 +10,7 @@ import dev.decant.sim.World;
 import dev.decant.sim.check.Client;
 import dev.decant.sim.check.InvariantChecker;
 import dev.decant.sim.nodes.SimulatedStore;
+import dev.decant.store.catalog.LevelHold;
 import dev.decant.store.format.Group;
 import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
@@ -38,6 +40,9 @@ record StoryWorld(
             world.nodes().foundAtOldLevel();
         }
         world.found();
+        if (deploy.has("old-level")) {
+            world.await(new LevelHold(world.nodes().clientIn(0)).hold());
+        }
 
         Limits limits = new StoryLimits(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
@@ -62,7 +67,11 @@ record StoryWorld(
                 deploy.number("page-bytes", StoreLimits.STANDARD.pageBytes()));
         SimulatedStore.Shape usual = SimulatedStore.Shape.of(deploy.number("nodes", Group.FULL_SEATS), limits);
         Duration lease = deploy.duration("node-lease", usual.lease());
-        return new World(seed, sites, new SimulatedStore.Shape(usual.rings(), lease, limits));
+        return new World(
+                seed,
+                sites,
+                new SimulatedStore.Shape(
+                        usual.rings(), lease, limits, deploy.has("old-release") ? Release.UNTOLD : Release.THIS));
     }
 
     static Pattern patternOf(String names) {

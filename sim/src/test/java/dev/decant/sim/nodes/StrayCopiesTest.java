@@ -4,19 +4,15 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.decant.mover.membership.MoverMembership;
 import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Event;
-import dev.decant.protocol.port.MetadataRow;
-import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
-import dev.decant.protocol.support.RecordCodec;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreClient;
@@ -101,22 +97,6 @@ class StrayCopiesTest {
         store.world().runFor(ofMinutes(2));
 
         assertThat(later).doesNotContain(Event.STRAGGLERS_PURGED);
-    }
-
-    @Test
-    void noneIsPurgedBesideAMoverOfAnEarlierRelease() {
-        Shard shard = nameless(mirror);
-        MetadataStore catalog = store.world().nodes().clientIn(0).metadata();
-        String run = "earlier@0123456789abcdef";
-        byte[] noPasses = RecordCodec.out().list(List.of(), (out, none) -> {}).seal();
-        store.world().await(catalog.write(MoverMembership.PARTITION, List.of(new MetadataRow(run, 1, noPasses))));
-
-        MoveStatus move = collect();
-        assertThat(move.waitingFor().orElseThrow()).contains("movers of earlier releases");
-        assertThat(drives()).allMatch(it -> hasRows(it, shard));
-
-        store.world().await(catalog.erase(MoverMembership.PARTITION, run, run, 1));
-        expectSavedAndThenErased(shard);
     }
 
     @Test

@@ -29,6 +29,12 @@ import org.slf4j.LoggerFactory;
 
 /** What a node's databases share: memory, threads, the pace of compaction, and their options. */
 final class RocksEngine implements AutoCloseable {
+    /**
+     * Nodes send each other sorted files, so RocksDB's format for them is a format of the wire. A newer RocksDB must not change it: raise
+     * it only behind a format level.
+     */
+    private static final int TABLE_FORMAT = 7;
+
     static final long FILE_BYTES = 64 << 20;
 
     /** With so many files in level 0 compaction is far behind. With twice as many, RocksDB slows writes. */
@@ -185,6 +191,7 @@ final class RocksEngine implements AutoCloseable {
                 .setLevel0StopWritesTrigger(3 * FAR_BEHIND_FILES)
                 .setSoftPendingCompactionBytesLimit(2 * FAR_BEHIND_BYTES)
                 .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setFormatVersion(TABLE_FORMAT)
                         .setBlockCache(cache)
                         .setBlockSize(blockBytes)
                         .setFilterPolicy(filter)

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +15,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksImagesTest {
+    /** A file ends with its format's number and 8 magic bytes. Nodes of release 0.6.0 write this one, and read no later one. */
+    @Test
+    void anImageHasTheFormatThatEveryNodeReads(@TempDir Path folder) throws IOException {
+        Machine machine = new Machine(folder, 32 << 20);
+        try {
+            byte[] image =
+                    Rows.image(machine.open(), Rows.entries("a", 20), 1 << 20).get(0);
+            assertThat(ByteBuffer.wrap(image).order(ByteOrder.LITTLE_ENDIAN).getInt(image.length - 12))
+                    .isEqualTo(7);
+        } finally {
+            machine.close();
+        }
+    }
+
     /** Padding aside, every byte is under a checksum. A file that is taken must read well through its index and its filter too. */
     @Test
     void anImageWithAFlippedBitNeverDamagesTheDisk(@TempDir Path folder) throws IOException {

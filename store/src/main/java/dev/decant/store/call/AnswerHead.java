@@ -1,6 +1,7 @@
 package dev.decant.store.call;
 
 import dev.decant.protocol.port.Unavailable.Reason;
+import dev.decant.store.format.Charter;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Voice;
 import java.util.Optional;
@@ -11,13 +12,15 @@ import java.util.Optional;
  * @param refusal why there is no answer, in words for an operator, or empty. A refused write may still have been stored
  * @param leaseMillis the node's own, from a replica of a catalog, and else 0
  * @param reason the code of the refusal's {@link Reason}
+ * @param floor the {@linkplain Charter#floor floor} that a replica has heard of, so that none can join beside it without that
  */
 public record AnswerHead(
         @Tag(1) String refusal,
         @Tag(2) Optional<Voice> voice,
         @Tag(64) long leaseMillis,
-        @Tag(65) int reason) {
+        @Tag(65) int reason,
+        @Tag(66) int floor) {
     public AnswerHead(String refusal, Optional<Voice> voice) {
-        this(refusal, voice, 0, 0);
+        this(refusal, voice, 0, 0, 0);
     }
 }

@@ -57,7 +57,13 @@ public final class NodeCalls {
     public static final Call<Roll, Heard> ROLL =
             new Call<>(149, "roll", Callee.NODE, Lane.STREAM, Roll.class, Heard.class);
 
+    /** Done once the node refuses programs that do not know that format level, and has that on its disk. */
+    public static final Call<Floor, Nothing> KEEP_FLOOR =
+            new Call<>(99, "keep-floor", Callee.NODE, Lane.CLIENT, Floor.class, Nothing.class);
+
     private NodeCalls() {}
+
+    public record Floor(@Tag(1) int level) {}
 
     /** @param reached positions that the caller's own logs have come to */
     public record Roll(@Tag(1) String witness, @Tag(2) LogVector reached) {}
@@ -89,6 +95,7 @@ public final class NodeCalls {
      * @param waitingFor why the node is not ready, or empty if it has learnt its replicas and they all vote
      * @param replaced the replicas whose places others have taken, and whose folders it has yet to carry from and delete
      * @param isStopping whether it is about to stop, unless it finds that a neighbour is too
+     * @param release empty from release 0.6.0
      */
     public record Report(
             @Tag(1) NodeRef node,
@@ -101,7 +108,8 @@ public final class NodeCalls {
             @Tag(8) long setAside,
             @Tag(9) List<ReplicaId> replaced,
             @Tag(10) boolean isStopping,
-            @Tag(11) boolean isRemoved) {
+            @Tag(11) boolean isRemoved,
+            @Tag(64) String release) {
         public Optional<ReplicaReport> of(ReplicaId replica) {
             return replicas.stream().filter(it -> it.id().equals(replica)).findFirst();
         }

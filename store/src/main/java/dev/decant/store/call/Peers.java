@@ -1,5 +1,6 @@
 package dev.decant.store.call;
 
+import dev.decant.protocol.level.Release;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
@@ -22,14 +23,21 @@ public final class Peers {
     private final Network network;
     private final String site;
     private final Supplier<Optional<Charter>> charter;
-    private final Consumer<Duration> onLease;
+    private final Release release;
+    private final Consumer<AnswerHead> onAnswer;
 
     public Peers(Network network, String site, Supplier<Optional<Charter>> charter) {
-        this(network, site, charter, lease -> {});
+        this(network, site, charter, Release.THIS, head -> {});
     }
 
-    public Peers(Network network, String site, Supplier<Optional<Charter>> charter, Consumer<Duration> onLease) {
-        this.onLease = onLease;
+    public Peers(
+            Network network,
+            String site,
+            Supplier<Optional<Charter>> charter,
+            Release release,
+            Consumer<AnswerHead> onAnswer) {
+        this.release = release;
+        this.onAnswer = onAnswer;
         this.network = network;
         this.site = site;
         this.charter = charter;
@@ -83,8 +91,11 @@ public final class Peers {
             Q request,
             Duration timeout,
             BiFunction<AnswerHead, A, R> result) {
-        long cluster = charter.get().map(Charter::cluster).orElse(0L);
-        byte[] bytes = Tagged.encode(new RequestHead(call.code(), cluster, site, replica), request);
+        Optional<Charter> known = charter.get();
+        long cluster = known.isPresent() ? known.get().cluster() : 0;
+        int floor = known.isPresent() ? known.get().floorFor(to.site(), site) : 0;
+        byte[] bytes =
+                Tagged.encode(new RequestHead(call.code(), cluster, site, replica, floor, release.level()), request);
         return network.call(to.address(), !to.site().equals(site), call.lane(), bytes, timeout)
                 .handle((answer, failure) -> {
                     if (failure != null) {
@@ -101,9 +112,7 @@ public final class Peers {
                                 "node " + to.name() + ": " + head.refusal(),
                                 null);
                     }
-                    if (head.leaseMillis() > 0) {
-                        onLease.accept(Duration.ofMillis(head.leaseMillis()));
-                    }
+                    onAnswer.accept(head);
                     return result.apply(head, Tagged.decode(call.answer(), in));
                 });
     }

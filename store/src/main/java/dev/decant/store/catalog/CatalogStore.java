@@ -112,8 +112,8 @@ final class CatalogStore implements MetadataStore {
 
     /** It passes no row between sites, so it counts as this site's side: the fences could not be read without a quorum here. */
     CompletableFuture<List<MetadataRow>> readIn(String where, MetadataPartition partition, String from, int limit) {
-        return read(partition, from, limit, (charter, read) -> {
-            Side far = quorumOf(where, read);
+        return read(partition, from, limit, (charter, own) -> {
+            Side far = quorumOf(where, own.on(shardOf(charter, where, partition)));
             return List.of(new Side(site, far.answers, far.give));
         });
     }

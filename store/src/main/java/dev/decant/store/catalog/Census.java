@@ -51,9 +51,8 @@ public final class Census {
 
     /** @param unread the sites whose heartbeats could not be read */
     public record Count(List<Node> nodes, List<Run> runs, List<String> unread) {
-        /** Whether every site was read, and every node has said that it knows the level. */
         boolean nodesKnow(FormatLevel level) {
-            return unread.isEmpty() && nodesBelow(level).findAny().isEmpty();
+            return nodesBelow(level).findAny().isEmpty();
         }
 
         List<Run> runsBelow(FormatLevel level) {
@@ -107,27 +106,30 @@ public final class Census {
     CompletableFuture<Count> take() {
         List<Run> runs = new ArrayList<>();
         List<String> unread = new ArrayList<>();
-        return store.sites()
-                .thenCompose(sites -> store.nodes()
-                        .inService(store.metadata()::read)
-                        .thenCompose(nodes -> Async.map(
-                                nodes.stream()
-                                        .filter(it -> sites.contains(it.site()))
+        CompletableFuture<?> heartbeats = store.sites()
+                .thenCompose(sites -> Async.map(
+                        sites,
+                        site -> runsIn(site)
+                                .handle((found, failure) -> failure == null ? runs.addAll(found) : unread.add(site))));
+        return nodes().thenCompose(nodes -> Async.map(nodes, this::ask))
+                .thenCombine(
+                        heartbeats,
+                        (nodes, read) -> new Count(
+                                nodes,
+                                runs.stream()
+                                        .sorted(Comparator.comparing(Run::site).thenComparing(Run::id))
                                         .toList(),
-                                this::ask))
-                        .thenCombine(
-                                Async.map(
-                                        sites,
-                                        site -> runsIn(site)
-                                                .handle((found, failure) ->
-                                                        failure == null ? runs.addAll(found) : unread.add(site))),
-                                (nodes, read) -> new Count(
-                                        nodes,
-                                        runs.stream()
-                                                .sorted(Comparator.comparing(Run::site)
-                                                        .thenComparing(Run::id))
-                                                .toList(),
-                                        unread.stream().sorted().toList())));
+                                unread.stream().sorted().toList()));
+    }
+
+    /** Those that ought to be running in the sites that remain. */
+    CompletableFuture<List<NodeRef>> nodes() {
+        return store.sites()
+                .thenCombine(
+                        store.nodes().inService(store.metadata()::read),
+                        (sites, nodes) -> nodes.stream()
+                                .filter(it -> sites.contains(it.site()))
+                                .toList());
     }
 
     private CompletableFuture<Node> ask(NodeRef node) {
@@ -141,8 +143,7 @@ public final class Census {
                                 .map(it -> Release.of(it.release(), it.knownLevel()))));
     }
 
-    /** The servers and movers of that site, which need not be this one. */
-    public CompletableFuture<List<Run>> runsIn(String site) {
+    private CompletableFuture<List<Run>> runsIn(String site) {
         return Async.map(
                         List.of(Runs.Kind.values()),
                         kind -> heartbeatsIn(site, kind)
@@ -151,8 +152,7 @@ public final class Census {
     }
 
     private CompletableFuture<List<MetadataRow>> heartbeatsIn(String site, Runs.Kind kind) {
-        return MetadataReads.all(
-                (from, limit) -> store.catalog().readIn(site, kind.partition(), from, limit), PAGE_LINES);
+        return MetadataReads.all(store.catalogOf(site), kind.partition(), PAGE_LINES);
     }
 
     static String inWords(List<String> lagging) {

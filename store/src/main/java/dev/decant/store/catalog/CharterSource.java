@@ -2,6 +2,7 @@ package dev.decant.store.catalog;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.AnswerHead;
 import dev.decant.store.call.LeaseLengths;
 import dev.decant.store.call.Peers;
 import dev.decant.store.format.Charter;
@@ -30,7 +31,14 @@ public final class CharterSource {
         this.access = access;
         this.timeout = timeout;
         this.leases = new LeaseLengths(access.lease());
-        this.peers = new Peers(network, access.site(), () -> known, leases::hear);
+        this.peers = new Peers(network, access.site(), () -> known, access.release(), this::hear);
+    }
+
+    private void hear(AnswerHead head) {
+        if (head.leaseMillis() > 0) {
+            leases.hear(Duration.ofMillis(head.leaseMillis()));
+        }
+        learnFloor(head.floor());
     }
 
     public LeaseLengths leases() {
@@ -124,6 +132,11 @@ public final class CharterSource {
             known = known.map(it -> it.with(fences));
         }
         return known.orElseThrow();
+    }
+
+    /** The floor that holds between this process and that site. */
+    public int floorFor(String site) {
+        return known.isPresent() ? known.get().floorFor(site, access.site()) : 0;
     }
 
     /** From now on this process has nothing to do with programs that do not know that level. */

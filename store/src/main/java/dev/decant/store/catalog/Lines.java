@@ -38,7 +38,11 @@ public final class Lines {
             @Tag(2) String partition,
             @Tag(3) String from,
             @Tag(4) int limit,
-            @Tag(5) boolean isFleeting) {}
+            @Tag(5) boolean isFleeting) {
+        Read on(Shard other) {
+            return new Read(other, partition, from, limit, isFleeting);
+        }
+    }
 
     /**
      * @param rows all of the partition's erasures of ranges, and then the other rows that were asked for

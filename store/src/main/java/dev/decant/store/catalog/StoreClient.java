@@ -5,6 +5,7 @@ import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.SiteFence;
+import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.format.Charter;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.StoreLimits;
@@ -89,6 +90,11 @@ public final class StoreClient {
 
     public MetadataStore metadata() {
         return catalog;
+    }
+
+    /** Reads what that site keeps for itself, at its quorum. */
+    public MetadataReads.Source catalogOf(String site) {
+        return (partition, from, limit) -> catalog.readIn(site, partition, from, limit);
     }
 
     CatalogStore catalog() {

@@ -12,6 +12,7 @@ import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.store.format.Charter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -28,7 +29,9 @@ public final class StoreLevel implements ClusterLevel {
     private final Census census;
     private final CompletableFuture<Void> firstRead = new CompletableFuture<>();
     private IntFunction<CompletableFuture<Void>> keeper = level -> Async.done();
-    private FormatLevel reached = FormatLevel.OLDEST;
+
+    /** Metrics read it on other threads. */
+    private volatile FormatLevel reached = FormatLevel.OLDEST;
 
     StoreLevel(StoreClient store) {
         this.store = store;
@@ -84,8 +87,7 @@ public final class StoreLevel implements ClusterLevel {
                 .get()
                 .thenCompose(charter -> isHighest()
                         ? Async.done()
-                        : MetadataReads.line((from, limit) -> source.read(PARTITION, from, limit), KEY)
-                                .thenCompose(row -> row.map(this::learn).orElseGet(Async::done)))
+                        : row(source).thenCompose(row -> row.map(this::learn).orElseGet(Async::done)))
                 .thenApply(learnt -> {
                     firstRead.complete(null);
                     return heard();
@@ -99,6 +101,16 @@ public final class StoreLevel implements ClusterLevel {
         return hasReached(level)
                 ? Async.done()
                 : keeper.apply(level.field()).thenRun(() -> reached = hasReached(level) ? reached : level);
+    }
+
+    /** Whether this site's catalog has that level now, whatever this process has heard before. */
+    CompletableFuture<Boolean> isRecorded(FormatLevel level) {
+        return row(store.metadata()::read)
+                .thenApply(row -> row.filter(it -> it.stamp() >= level.code()).isPresent());
+    }
+
+    private static CompletableFuture<Optional<MetadataRow>> row(MetadataReads.Source source) {
+        return MetadataReads.line((from, limit) -> source.read(PARTITION, from, limit), KEY);
     }
 
     /** Only once every node has that floor on its disk. It is done when every site has the level. */

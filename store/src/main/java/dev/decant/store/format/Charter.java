@@ -44,6 +44,11 @@ public record Charter(
                 .formatted(floor, known);
     }
 
+    /** A rise does not wait for a retired site, which may be a cluster of its own by now, so it must not spread there. */
+    public int floorFor(String site, String seenFrom) {
+        return isFenced(site, seenFrom) ? foundedAt : floor;
+    }
+
     public Charter withFloor(int higher) {
         return new Charter(cluster, sites, catalogs, fences, foundedAt, higher);
     }

@@ -1,5 +1,6 @@
 package dev.decant.store.host;
 
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
@@ -49,6 +50,8 @@ record Dispatcher(
                     && head.code() != NodeCalls.FOUND.code()
                     && head.code() != NodeCalls.KNOCK.code()) {
                 requireMember(head);
+            } else {
+                requireFloor(head);
             }
             return own.find(head.code()).handle(head.site(), in).thenApply(body -> Tagged.encode(FROM_NODE, body));
         }
@@ -69,7 +72,8 @@ record Dispatcher(
                             "",
                             Optional.of(voice),
                             Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0,
-                            0),
+                            0,
+                            charters.floorFor(head.site())),
                     body);
         });
     }
@@ -97,6 +101,16 @@ record Dispatcher(
         if (charters.shutsOut(head.site())) {
             throw new Unavailable("site " + head.site() + " is retired");
         }
+        charters.learnFloor(head.floor());
+        requireFloor(head);
+    }
+
+    /** An earlier program then gets no lease, and can neither read nor write, however long it was paused. */
+    private void requireFloor(RequestHead head) {
+        int floor = charters.floorFor(head.site());
+        if (floor > head.knownLevel()) {
+            throw new Unavailable(Charter.needsLaterRelease(floor, FormatLevel.numberIn(head.knownLevel())));
+        }
     }
 
     private byte[] refusal(Throwable failure) {
@@ -108,7 +122,8 @@ record Dispatcher(
                         why == null || why.isEmpty() ? cause.toString() : why,
                         Optional.empty(),
                         0,
-                        Reason.of(cause).code()),
+                        Reason.of(cause).code(),
+                        0),
                 Call.NOTHING);
     }
 }

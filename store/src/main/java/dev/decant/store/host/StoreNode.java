@@ -1,5 +1,6 @@
 package dev.decant.store.host;
 
+import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -99,7 +100,9 @@ public final class StoreNode implements Network.Service {
                 NodeCalls.GREET,
                 (site, nothing) -> CompletableFuture.completedFuture(new NodeCalls.Greeting(
                         self,
-                        store.charters().known(),
+                        store.charters()
+                                .known()
+                                .map(it -> it.withFloor(store.charters().floorFor(site))),
                         lease.isSure(),
                         start,
                         access.release().name(),
@@ -111,6 +114,10 @@ public final class StoreNode implements Network.Service {
         own.on(NodeCalls.REPORT, (site, nothing) -> CompletableFuture.completedFuture(report()));
         own.on(NodeCalls.FOUND, (site, charter) -> found(charter).thenApply(done -> Call.NOTHING));
         own.on(NodeCalls.FENCE, (site, fence) -> fence(fence).thenApply(done -> Call.NOTHING));
+        own.on(NodeCalls.KEEP_FLOOR, (site, floor) -> {
+            store.charters().learnFloor(floor.level());
+            return keepNote().thenApply(kept -> Call.NOTHING);
+        });
         own.on(NodeCalls.GO_ON, (site, nothing) -> {
             goOn();
             return CompletableFuture.completedFuture(Call.NOTHING);
@@ -219,7 +226,8 @@ public final class StoreNode implements Network.Service {
                         .map(it -> it.self().id())
                         .toList(),
                 plannedStop.isStopping(),
-                isRemoved);
+                isRemoved,
+                store.access().release().name());
     }
 
     private boolean isInFirstRun(HostedReplica one) {
@@ -240,6 +248,10 @@ public final class StoreNode implements Network.Service {
 
     public MetadataStore catalog() {
         return store.metadata();
+    }
+
+    public ClusterLevel level() {
+        return store.level();
     }
 
     public boolean hasCluster() {

@@ -17,11 +17,11 @@ class RefusalsTest {
 
     @Test
     void theCodeCountsAndNotTheWords() {
-        assertThat(heard(new AnswerHead("other words", Optional.empty(), 0, Reason.NOT_FILLED.code())))
+        assertThat(heard(new AnswerHead("other words", Optional.empty(), 0, Reason.NOT_FILLED.code(), 0)))
                 .isEqualTo(Reason.NOT_FILLED);
-        assertThat(heard(new AnswerHead("key \"nearly full\"", Optional.empty(), 0, Reason.OTHER.code())))
+        assertThat(heard(new AnswerHead("key \"nearly full\"", Optional.empty(), 0, Reason.OTHER.code(), 0)))
                 .isEqualTo(Reason.OTHER);
-        assertThat(heard(new AnswerHead("of a later release", Optional.empty(), 0, 99)))
+        assertThat(heard(new AnswerHead("of a later release", Optional.empty(), 0, 99, 0)))
                 .isEqualTo(Reason.OTHER);
     }
 
@@ -32,7 +32,8 @@ class RefusalsTest {
         assertThat(heard(new EarlierHead("it has no room on its disk, which is nearly full: 9 MiB are free")))
                 .isEqualTo(Reason.NEARLY_FULL);
 
-        byte[] sent = Tagged.encode(new AnswerHead("why", Optional.empty(), 0, Reason.NOT_FILLED.code()), Call.NOTHING);
+        byte[] sent =
+                Tagged.encode(new AnswerHead("why", Optional.empty(), 0, Reason.NOT_FILLED.code(), 0), Call.NOTHING);
         assertThat(Tagged.decodeHead(EarlierHead.class, ByteBuffer.wrap(sent)).refusal())
                 .isEqualTo("why");
     }
