@@ -97,6 +97,13 @@ final class RetentionChecker {
                 || move.rank().isAbove(dropping.rank())) {
             return;
         }
+        // Every site has seen no higher order, so one that surfaces later has not crossed the way back. It may still name the
+        // copy as spared, but that does not start the retention anew.
+        if (move.from()
+                .filter(old -> dropping.targets(old) && hasGoneBackTo(old, move))
+                .isPresent()) {
+            ended.add(move.rank());
+        }
         move.from()
                 .filter(old -> dropping.retires(old) && isOldCopyOf(move, old))
                 .ifPresent(old -> {
@@ -110,14 +117,18 @@ final class RetentionChecker {
                 });
     }
 
-    /** Not if a racing order had taken the table elsewhere first, nor once it has gone back there by an order that no other has crossed. */
+    /** Not if a racing order had taken the table elsewhere first, nor once it has gone back there. */
     private boolean isOldCopyOf(Order move, Storage from) {
-        return Set.of(from.id()).equals(sweptFrom.get(move.rank()))
-                && promoted.values().stream()
-                        .filter(it -> it.targets(from) && !move.rank().isAbove(it.rank()))
-                        .allMatch(back -> promoted.values().stream()
-                                .anyMatch(it -> it.rank().isAbove(back.rank())
-                                        && !it.targets(from)
-                                        && it.spared().contains(new Order.Spared(from, move.rank()))));
+        return Set.of(from.id()).equals(sweptFrom.get(move.rank())) && !hasGoneBackTo(from, move);
+    }
+
+    /** By an order that no other has crossed. */
+    private boolean hasGoneBackTo(Storage from, Order move) {
+        return promoted.values().stream()
+                .filter(it -> it.targets(from) && !move.rank().isAbove(it.rank()))
+                .anyMatch(back -> promoted.values().stream()
+                        .noneMatch(it -> it.rank().isAbove(back.rank())
+                                && !it.targets(from)
+                                && it.spared().contains(new Order.Spared(from, move.rank()))));
     }
 }
