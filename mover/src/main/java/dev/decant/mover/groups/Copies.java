@@ -1,8 +1,8 @@
 package dev.decant.mover.groups;
 
+import dev.decant.mover.copy.FillAllowance;
 import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.groups.StorageOwners.Owner;
-import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Step;
@@ -25,11 +25,13 @@ import dev.decant.store.transfer.Sieve;
 import dev.decant.store.transfer.TransferCalls;
 import dev.decant.store.transfer.TransferCalls.Carry;
 import dev.decant.store.transfer.TransferCalls.Outcome;
+import dev.decant.store.transfer.TransferCalls.Pace;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What a mover has this site's replicas do to a whole storage: open it, fill it, carry from it, and purge it. */
@@ -68,10 +70,11 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 from,
                 to,
                 HashRange.ALL);
+        FillAllowance allowance = new FillAllowance();
         return owners.record(to, Owner.of(task))
                 .thenCompose(recorded -> replicas.group(Shard.of(to, 0).group()))
-                .thenCompose(group -> passes.runBeside(group::isIn, load, task::isWanted))
-                .thenCompose(tally -> verify(load, task::isWanted).thenApply(verified -> tally))
+                .thenCompose(group -> passes.runBeside(group::isIn, load, allowance, task::isWanted))
+                .thenCompose(tally -> verify(load, allowance, task::isWanted).thenApply(verified -> tally))
                 // The checkpoints may speak of disks that are gone.
                 .thenCompose(tally -> forEachShard(
                                 to,
@@ -104,12 +107,13 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
         replicas.store()
                 .events()
                 .record(Event.FILL_REPEATED, load.subject(), "group " + Group.nameOf(shard.group()) + " of " + to);
-        return passes.run(load, wanted)
-                .thenCompose(loaded -> verify(load, wanted))
+        FillAllowance allowance = new FillAllowance();
+        return passes.run(load, allowance, wanted)
+                .thenCompose(loaded -> verify(load, allowance, wanted))
                 .thenCompose(verified -> requireFilled(shard));
     }
 
-    private CompletableFuture<CopyTotals> verify(RangePass load, BooleanSupplier wanted) {
+    private CompletableFuture<CopyTotals> verify(RangePass load, FillAllowance allowance, BooleanSupplier wanted) {
         RangePass verify = new RangePass(
                 load.table(),
                 load.job(),
@@ -118,47 +122,49 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 load.from(),
                 load.to(),
                 load.range());
-        return passes.run(verify, wanted);
+        return passes.run(verify, allowance, wanted);
     }
 
     CompletableFuture<Void> requireFilled(Shard shard) {
         return replicas.marks().ofFilled(replicas.site(), shard).thenAccept(quorum -> {});
     }
 
-    /** Gives the keeper's quorum all that the source's had at the call. */
+    /**
+     * Gives the keeper's quorum all that the source's had at the call.
+     *
+     * @param pace of all shards together. It is asked again each second
+     */
     CompletableFuture<Outcome> carry(
-            Storage from,
-            Storage keeper,
-            MarkerBaselines.Sieves sieves,
-            WorkPriority priority,
-            long bytesPerSecond,
-            BooleanSupplier wanted) {
+            Storage from, Storage keeper, MarkerBaselines.Sieves sieves, Supplier<Pace> pace, BooleanSupplier wanted) {
         Outcome[] total = {Outcome.DONE};
-        long rateOfEach = bytesPerSecond == Pacer.UNLIMITED
-                ? 0
-                : Math.max(
-                        1, bytesPerSecond / Math.min(SHARDS_AT_ONCE, from.runs().size()));
+        Supplier<Pace> ofEach = () -> pace.get().sharedBy(Math.min(SHARDS_AT_ONCE, from.runs().size()));
         return forEachShard(
                         from,
-                        shard -> carry(
-                                        new Carry(shard, keepersOf(shard, keeper), true, priority, rateOfEach)
-                                                .through(sieves.of(shard)),
-                                        keeper,
-                                        sieves.termsOf(shard),
-                                        wanted)
+                        shard -> carry(shard, keeper, sieves, ofEach, wanted)
                                 .thenAccept(carried -> total[0] = total[0].then(carried)))
                 .thenApply(carried -> total[0]);
     }
 
     /** The reader may be in another site, which uses other replicas of the keeper than this one does. */
-    private CompletableFuture<Outcome> carry(Carry carry, Storage keeper, List<Long> terms, BooleanSupplier wanted) {
+    private CompletableFuture<Outcome> carry(
+            Shard shard, Storage keeper, MarkerBaselines.Sieves sieves, Supplier<Pace> pace, BooleanSupplier wanted) {
+        Pace first = pace.get();
+        // Only a handover is ever without a priority, and an order must name one.
+        WorkPriority priority = first.priority().orElse(WorkPriority.HANDOVER);
+        Carry carry = new Carry(shard, keepersOf(shard, keeper), true, priority, first.bytesPerSecond())
+                .through(sieves.of(shard));
         return replicas.hostOf(keeper, replicas.site())
                 .thenCompose(host -> replicas.atReader(
-                        carry.from(),
-                        carry.from().hashCode(),
-                        terms,
-                        TransferCalls.CARRY,
-                        Safeguard.CARRY_TO_OWN_HOST.holds() ? carry.into(host) : carry,
+                        shard,
+                        shard.hashCode(),
+                        sieves.termsOf(shard),
+                        reader -> replicas.errands()
+                                .run(
+                                        reader,
+                                        TransferCalls.CARRY,
+                                        Safeguard.CARRY_TO_OWN_HOST.holds() ? carry.into(host) : carry,
+                                        wanted,
+                                        () -> Optional.of(pace.get())),
                         wanted));
     }
 
@@ -178,11 +184,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                 from -> stillHas(from, taken.within(from.range().within(shard.range())))))
                         .thenCompose(has -> has.contains(false) && Safeguard.CARRY_BACK.holds()
                                 ? carry(
-                                                new Carry(
-                                                        shard, keepersOf(shard, source), true, WorkPriority.REPAIR, 0),
-                                                source,
-                                                List.of(),
-                                                wanted)
+shard, source, MarkerBaselines.Sieves.NONE, () -> Pace.of(WorkPriority.REPAIR), wanted)
                                         .thenAccept(carried -> {})
                                 : Async.done()));
     }

@@ -38,6 +38,9 @@ public final class FillChunks {
         }
     }
 
+    /** Overdue loads queue apart, or they would go no faster than those that wait for the budget. */
+    private record Destination(long group, boolean isOverdue) {}
+
     private final Replicas replicas;
     private final Settings settings;
 
@@ -45,7 +48,7 @@ public final class FillChunks {
     private final Map<Shard, CompletableFuture<Optional<Baseline>>> baselines = new HashMap<>();
 
     /** By the group that they go to. Its nodes keep each piece in memory until their budget lets them store it. */
-    private final Map<Long, ConcurrencyLimiter> largeLoads = new HashMap<>();
+    private final Map<Destination, ConcurrencyLimiter> largeLoads = new HashMap<>();
 
     /** How far passes have got within a hash, which has all ordered keys of one prefix. Checkpoints go by whole hashes. */
     private final Map<Prefix, Key> cuts = new LinkedHashMap<>();
@@ -77,7 +80,7 @@ public final class FillChunks {
                 return copies() && reach > reach(true)
                         ? largeLoads
                                 .computeIfAbsent(
-                                        Shard.of(pass.to(), rest.from()).group(),
+                                        new Destination(Shard.of(pass.to(), rest.from()).group(), priority == WorkPriority.OVERDUE),
                                         first -> new ConcurrencyLimiter(settings.limits()::lanes))
                                 .pass(chunk)
                         : chunk.get();

@@ -2,11 +2,12 @@ package dev.decant.mover.groups;
 
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
-import dev.decant.mover.pacing.Chunk;
+import dev.decant.mover.pacing.CarryRounds;
 import dev.decant.mover.pacing.Pacer;
 import dev.decant.mover.pacing.Places;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
@@ -23,6 +24,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.quorum.GroupLogs;
 import dev.decant.store.transfer.Barriers;
 import dev.decant.store.transfer.Errands;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,9 +45,6 @@ import java.util.stream.Stream;
  * those that a stream brings. Only the fill and the purge are left to the host.
  */
 public final class GroupSteps implements StepWork {
-    /** Clients may write faster than a paced carry goes. From MIRRORING on they write to the target themselves. */
-    private static final int MOST_ROUNDS = 8;
-
     private static final int GROUPS_AT_ONCE = 32;
 
     private final Ports ports;
@@ -369,26 +368,40 @@ public final class GroupSteps implements StepWork {
                 : terms(task, incarnation).around(() -> carry(task, incarnation, handovers));
     }
 
-    /** A long round leaves much to the next step, and says little of what the target has now. So another follows it. */
     private CompletableFuture<Void> carry(MoveTask task, TableIncarnation incarnation, Pacer pacer) {
         Optional<Storage> target = task.order().target();
         List<Storage> sources = carriedFrom(task, incarnation);
-        int[] roundsLeft = {sources.isEmpty() ? 0 : MOST_ROUNDS};
+        CarryRounds rounds = new CarryRounds(ports.loop(), pacer, settings.limits().shortRound(), backlogOf(incarnation));
+        task.mayWaitFor(rounds::obstacle);
         return Async.repeatWhile(
-                        () -> roundsLeft[0]-- > 0,
+                        () -> !sources.isEmpty() && rounds.beginNext(),
                         () -> Async.map(
-                                        sources,
-                                        source -> mayDoWithout(task, source)
-                                                .thenCompose(skips -> skips
-                                                        ? gatherWhatIsLeft(task, incarnation)
-                                                                .thenApply(done -> false)
-                                                        : carryRound(task, incarnation, source, pacer)))
-                                .thenAccept(wereLong -> roundsLeft[0] = wereLong.contains(true) ? roundsLeft[0] : 0))
+                                sources,
+                                source -> mayDoWithout(task, source)
+                                        .thenCompose(skips -> skips
+                                                ? gatherWhatIsLeft(task, incarnation)
+                                                : carryRound(task, incarnation, source, rounds))))
                 .exceptionallyCompose(failure -> {
                     lost.suspect(task.table(), sources);
                     return lost.restore(task.table(), incarnation, target.orElseThrow(), task::isWanted)
                             .thenCompose(restored -> CompletableFuture.failedFuture(failure));
                 });
+    }
+
+    /**
+     * About how long ago the target last had all that the source had: at this site's last step, or when a new one was ordered. It
+     * only sets a pace, so wall clocks will do.
+     */
+    private Duration backlogOf(TableIncarnation incarnation) {
+        Order top = incarnation.top().order();
+        long since = incarnation.orders().stream()
+                .flatMap(it -> it.confirmations().stream())
+                .filter(it -> it.site().equals(settings.site()))
+                .mapToLong(Fact.Confirmed::micros)
+                .max()
+                .orElse(top.origin().micros());
+        boolean isNew = top.target().filter(top.rank()::made).isPresent();
+        return Duration.ofMillis((ports.loop().wallMicros() - Math.max(since, isNew ? top.origin().micros() : 0)) / 1000);
     }
 
     /**
@@ -426,46 +439,34 @@ public final class GroupSteps implements StepWork {
                         task.table(), incarnation, other, task.order().target().orElseThrow(), settings.site()));
     }
 
-    /** Says whether it was long. A rollback takes from a source that has lost collected markers only what a late carry would. */
-    private CompletableFuture<Boolean> carryRound(
-            MoveTask task, TableIncarnation incarnation, Storage source, Pacer pacer) {
+    /** A rollback takes from a source that has lost collected markers only what a late carry would. */
+    private CompletableFuture<Void> carryRound(
+            MoveTask task, TableIncarnation incarnation, Storage source, CarryRounds rounds) {
         Storage target = task.order().target().orElseThrow();
         if (incarnation.markerFloor() == 0 || task.order().rank().made(target)) {
-            return isLongRound(task, source, pacer);
+            return carryLogged(task, source, rounds);
         }
         return new MarkedCopies(copies.replicas())
                 .hasLostMarkers(source)
                 .thenCompose(hasLost -> hasLost
                         ? copies.carryFromQuorumOf(task.table(), incarnation, source, target)
-                                .thenApply(carried -> false)
-                        : isLongRound(task, source, pacer));
+                        : carryLogged(task, source, rounds));
     }
 
-    private CompletableFuture<Boolean> isLongRound(MoveTask task, Storage source, Pacer pacer) {
+    private CompletableFuture<Void> carryLogged(MoveTask task, Storage source, CarryRounds rounds) {
         Storage target = task.order().target().orElseThrow();
-        long[] began = {0};
-        return pacer.run(Pacer.Lane.SMALL, Places.groupsOf(source, target), 0, priority -> {
+        return rounds.run(Places.groupsOf(source, target), pace -> {
                     Errands.requireWanted(task::isWanted);
-                    began[0] = ports.loop().nanos();
                     return copies.replicas()
                             .baselines()
                             .of(task.order())
-                            .thenCompose(sieves -> copies.carry(
-                                    source, target, sieves, priority, pacer.mostBytesAtOnce(), task::isWanted))
-                            .thenApply(carried -> {
-                                if (carried.rows() > 0) {
-                                    ports.events()
-                                            .record(
-                                                    Event.SWEEP_FOUND_ROWS,
-                                                    task.subject(),
-                                                    carried.rows() + " for " + target);
-                                }
-                                return new Chunk(0, carried.rows(), carried.bytes());
-                            });
+                            .thenCompose(sieves -> copies.carry(source, target, sieves, pace, task::isWanted));
                 })
-                .thenApply(carried -> carried.rows() > 0
-                        && ports.loop().nanos() - began[0]
-                                > settings.limits().shortRound().toNanos());
+                .thenAccept(carried -> {
+                    if (carried.rows() > 0) {
+                        ports.events().record(Event.SWEEP_FOUND_ROWS, task.subject(), carried.rows() + " for " + target);
+                    }
+                });
     }
 
     private CompletableFuture<Void> purge(MoveTask task, TableIncarnation incarnation) {

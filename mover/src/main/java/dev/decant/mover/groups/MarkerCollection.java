@@ -3,7 +3,6 @@ package dev.decant.mover.groups;
 import dev.decant.mover.catalog.CollectionBoard;
 import dev.decant.mover.catalog.CollectionBoard.Stage;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.pacing.Pacer;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
@@ -25,6 +24,7 @@ import dev.decant.store.transfer.Barriers;
 import dev.decant.store.transfer.Errands;
 import dev.decant.store.transfer.MarkReader;
 import dev.decant.store.transfer.TakenBaseline;
+import dev.decant.store.transfer.TransferCalls.Pace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -296,8 +296,7 @@ final class MarkerCollection {
                         source,
                         older,
                         MarkerBaselines.Sieves.NONE,
-                        WorkPriority.MOVE,
-                        Pacer.UNLIMITED,
+                        () -> Pace.of(WorkPriority.MOVE),
                         task::isWanted));
     }
 

@@ -106,8 +106,13 @@ public final class Replicas {
      */
     <Q extends Record> CompletableFuture<Outcome> atReader(
             Shard shard, int turn, List<Long> terms, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
+        return atReader(shard, turn, terms, reader -> errands.run(reader, call, request, wanted), wanted);
+    }
+
+    CompletableFuture<Outcome> atReader(
+            Shard shard, int turn, List<Long> terms, Function<Holder, CompletableFuture<Outcome>> errand, BooleanSupplier wanted) {
         if (terms.isEmpty()) {
-            return atFirstOf(List.of(), shard, turn, call, request, wanted);
+            return atFirstOf(List.of(), shard, turn, errand, wanted);
         }
         return answering(site(), shard)
                 .thenCompose(answers -> atFirstOf(
@@ -117,17 +122,15 @@ public final class Replicas {
                                 .toList(),
                         shard,
                         turn,
-                        call,
-                        request,
+                        errand,
                         wanted));
     }
 
-    private <Q extends Record> CompletableFuture<Outcome> atFirstOf(
+    private CompletableFuture<Outcome> atFirstOf(
             List<ReplicaId> preferred,
             Shard shard,
             int turn,
-            Call<Q, Outcome> call,
-            Q request,
+            Function<Holder, CompletableFuture<Outcome>> errand,
             BooleanSupplier wanted) {
         return group(shard.group())
                 .thenCompose(group -> store.directory().usedBy(group.id(), site()))
@@ -144,7 +147,7 @@ public final class Replicas {
                             holders,
                             preferred,
                             shard,
-                            reader -> errands.run(reader, call, request, wanted).whenComplete((outcome, failure) -> {
+                            reader -> errand.apply(reader).whenComplete((outcome, failure) -> {
                                 if (failure != null && wanted.getAsBoolean()) {
                                     noteFailure(reader.id(), preferred);
                                 } else if (failure == null) {

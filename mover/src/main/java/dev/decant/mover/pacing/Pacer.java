@@ -3,6 +3,7 @@ package dev.decant.mover.pacing;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ByteRateLimiter;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -32,7 +33,9 @@ public final class Pacer {
     public enum Lane {
         SMALL,
         COPY,
-        CHECK
+        CHECK,
+        /** For a table that clients' writes are outrunning. Its chunks wait for neither the greatest rate nor the nodes' budgets. */
+        OVERDUE
     }
 
     private final Ports ports;
@@ -45,6 +48,7 @@ public final class Pacer {
     private final ChunkLane copies;
     private final ChunkLane checks;
     private final ChunkLane small;
+    private final ChunkLane overdue;
     private int running;
     private double bytesBehind;
     private long reckonedAt;
@@ -73,6 +77,7 @@ public final class Pacer {
         this.checks = new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, isHeldBack);
         this.small = new ChunkLane(
                 ports.loop(), () -> SMALL_LANES_PER_LANE * lanes.getAsInt(), SMALL_CHUNK_IS_DUE, isHeldBack);
+        this.overdue = new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, this::isHeld);
     }
 
     public int lanes() {
@@ -92,19 +97,28 @@ public final class Pacer {
                     case SMALL -> small;
                     case COPY -> copies;
                     case CHECK -> checks;
+                    case OVERDUE -> overdue;
                 };
+        if (lane == Lane.OVERDUE) {
+            return places.pass(groups, () -> awaitRelease().thenCompose(released -> chunk.apply(WorkPriority.OVERDUE)));
+        }
         return places.pass(
                 groups,
                 () -> awaitTurn(expectedBytes).thenCompose(turn -> {
                     reckon(1, expectedBytes);
-                    WorkPriority now =
-                            bytesBehind + expectedBytes > 0 && least.getAsLong() > 0 ? WorkPriority.OVERDUE : priority;
+                    WorkPriority now = priorityFor(expectedBytes);
                     return Async.call(() -> chunk.apply(now)).whenComplete((done, failure) -> {
                         long unexpected = (done == null ? 0 : done.bytes()) - expectedBytes;
                         cap.charge(unexpected);
                         reckon(-1, unexpected);
                     });
                 }));
+    }
+
+    /** For the work under way, and so many bytes more. */
+    WorkPriority priorityFor(long bytes) {
+        reckon(0, 0);
+        return bytesBehind + bytes > 0 && least.getAsLong() > 0 ? WorkPriority.OVERDUE : priority;
     }
 
     /** What holds the work back, in words for an operator. */
@@ -118,7 +132,7 @@ public final class Pacer {
         return control.busiestNode();
     }
 
-    private boolean isHeld() {
+    boolean isHeld() {
         return priority != WorkPriority.HANDOVER && control.isHeld();
     }
 

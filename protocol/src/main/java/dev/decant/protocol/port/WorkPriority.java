@@ -1,6 +1,7 @@
 package dev.decant.protocol.port;
 
 import dev.decant.protocol.row.Coded;
+import java.util.Optional;
 
 /** The kinds of background work, in the order in which a storage node admits them. No promise rests on it. */
 public enum WorkPriority implements Coded {
@@ -42,6 +43,11 @@ public enum WorkPriority implements Coded {
     /** For a piece of about this size. Each node decides that for itself. */
     public WorkPriority forBytes(long bytes) {
         return isOfMove() && bytes <= SMALL_BYTES ? SMALL : this;
+    }
+
+    /** For work that clients' writes are outrunning. A handover then has no pace at all, since overdue work would wait for a hold. */
+    public Optional<WorkPriority> onceOverdue() {
+        return this == HANDOVER ? Optional.empty() : Optional.of(OVERDUE);
     }
 
     public boolean isOfMove() {

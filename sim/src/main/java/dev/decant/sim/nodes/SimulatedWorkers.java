@@ -22,6 +22,8 @@ public final class SimulatedWorkers implements Workers {
     private final Machine machine;
     private BackgroundPolicy policy = BackgroundPolicy.DEFAULT;
     private long heldUntil;
+    private Duration turn = Duration.ZERO;
+    private long nextTurn;
     private boolean isWorking;
     private final Queue<Integer> largest = new PriorityQueue<>();
     private long loadedBytes;
@@ -30,6 +32,12 @@ public final class SimulatedWorkers implements Workers {
         this.backend = backend;
         this.machine = machine;
         heldUntil = machine.nanos();
+    }
+
+    /** Stands for the small budget of a busy node: from now on each paced piece that is not overdue takes a turn of this length. */
+    void budgetTurns(Duration length) {
+        turn = length;
+        nextTurn = machine.nanos();
     }
 
     @Override
@@ -42,8 +50,18 @@ public final class SimulatedWorkers implements Workers {
     @Override
     public <T> CompletableFuture<T> paced(WorkPriority priority, Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        later(backend.random().nextLong(PACED_NANOS) + backend.hitch(), () -> admit(priority, () -> run(work, result)));
+        later(
+                backend.random().nextLong(PACED_NANOS) + backend.hitch() + nanosUntilTurn(priority),
+                () -> admit(priority, () -> run(work, result)));
         return result;
+    }
+
+    private long nanosUntilTurn(WorkPriority priority) {
+        if (turn.isZero() || priority == WorkPriority.OVERDUE) {
+            return 0;
+        }
+        nextTurn = Math.max(nextTurn, machine.nanos()) + turn.toNanos();
+        return nextTurn - machine.nanos();
     }
 
     @Override

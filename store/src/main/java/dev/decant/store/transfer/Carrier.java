@@ -81,7 +81,7 @@ final class Carrier {
                             ? bench.withSnapshot(snapshot -> new DoubtedFolder(bench).saveAll(snapshot, carry, wanted))
                             : Async.done())
                     .thenCompose(saved -> Safeguard.REPLICA_HANDS_OVER.holds()
-                            ? carryToAll(carry.vouching(true), wanted)
+                            ? carryToAll(carry.vouching(true), new CarryPace(bench.ports().loop(), carry, wanted))
                             : CompletableFuture.completedFuture(Carried.NOTHING))
                     .thenCompose(carried -> run.purge(shard, carried.voucher()).thenApply(purged -> {
                         receipts.remove(shard);
@@ -94,24 +94,24 @@ final class Carrier {
         return purge;
     }
 
-    CompletableFuture<Outcome> carry(Carry carry, BooleanSupplier wanted) {
-        return carryToAll(carry, wanted)
+    CompletableFuture<Outcome> carry(Carry carry, CarryPace pace) {
+        return carryToAll(carry, pace)
                 .thenCompose(carried -> carried.voucher()
                         .map(it -> new HeardCopies(bench.catalog()).record(carry.from(), it))
                         .orElseGet(Async::done)
                         .thenApply(recorded -> carried.outcome));
     }
 
-    private CompletableFuture<Carried> carryToAll(Carry carry, BooleanSupplier wanted) {
+    private CompletableFuture<Carried> carryToAll(Carry carry, CarryPace pace) {
         Carried[] total = {Carried.NOTHING};
         return (carry.forQuorum()
-                        ? bench.coverQuorum(carry.from(), Optional.of(carry.priority()), wanted)
+                        ? bench.coverQuorum(carry.from(), pace.priority(), pace::isWanted)
                         : Async.done())
                 .thenCompose(covered -> Async.forEach(
                         run.shard(carry.from()).state() == ShardState.PURGED ? List.<Shard>of() : carry.keepers(),
                         KEEPERS_AT_ONCE,
                         keeper -> marksOf(keeper, receiptOf(carry, keeper))
-                                .thenCompose(quorum -> carryTo(keeper, quorum, carry, wanted))
+                                .thenCompose(quorum -> carryTo(keeper, quorum, carry, pace))
                                 .thenAccept(carried -> total[0] = total[0].then(carried))))
                 .thenApply(carried -> {
                     // A replica that was purged meanwhile has shown no row, and handed them to some other keeper.
@@ -146,7 +146,7 @@ final class Carrier {
     }
 
     private CompletableFuture<Carried> carryTo(
-            Shard keeper, List<Answer<Mark>> quorum, Carry carry, BooleanSupplier wanted) {
+            Shard keeper, List<Answer<Mark>> quorum, Carry carry, CarryPace pace) {
         Shard from = carry.from();
         Receipt receipt = receiptOf(carry, keeper);
         Lineage least = least(quorum);
@@ -163,7 +163,7 @@ final class Carrier {
         return bench.withSnapshot(snapshot -> {
             ShardRecord shard = snapshot.shard(from);
             Lineage carried = shard.mark(snapshot.vector());
-            Handover handover = new Handover(bench, snapshot, carry, keeper, wanted);
+            Handover handover = new Handover(bench, snapshot, carry, keeper, pace);
             return (isAccountedFor(shard, shared, kept) ? handover.loggedBeyond(since) : handover.whatIsLacking())
                     .thenCompose(handed -> {
                         Lineage keeperHad = had.raise(keeper.storage(), handover.keeperHad());

@@ -10,9 +10,12 @@ import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.PatientCalls;
 import dev.decant.store.transfer.TransferCalls.Await;
 import dev.decant.store.transfer.TransferCalls.Outcome;
+import dev.decant.store.transfer.TransferCalls.Pace;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Calls for work that may wait for a budget or a hold, for any time. The callee answers soon, with a ticket if it is not done,
@@ -22,7 +25,13 @@ import java.util.function.BooleanSupplier;
 public record Errands(PatientCalls calls, StoreLimits limits) {
     public <Q extends Record> CompletableFuture<Outcome> run(
             Holder at, Call<Q, Outcome> call, Q request, BooleanSupplier wanted) {
-        return begin(at, call, request).thenCompose(first -> await(at, first, wanted));
+        return run(at, call, request, wanted, Optional::empty);
+    }
+
+    /** @param pace is told to the callee each time that it is asked again, which is about once a second */
+    public <Q extends Record> CompletableFuture<Outcome> run(
+            Holder at, Call<Q, Outcome> call, Q request, BooleanSupplier wanted, Supplier<Optional<Pace>> pace) {
+        return begin(at, call, request).thenCompose(first -> await(at, first, wanted, pace));
     }
 
     <Q extends Record> CompletableFuture<Outcome> begin(Holder at, Call<Q, Outcome> call, Q request) {
@@ -35,6 +44,11 @@ public record Errands(PatientCalls calls, StoreLimits limits) {
     }
 
     CompletableFuture<Outcome> await(Holder at, Outcome first, BooleanSupplier wanted) {
+        return await(at, first, wanted, Optional::empty);
+    }
+
+    private CompletableFuture<Outcome> await(
+            Holder at, Outcome first, BooleanSupplier wanted, Supplier<Optional<Pace>> pace) {
         Outcome[] last = {first};
         return Async.repeatWhile(() -> last[0].ticket() != 0, () -> {
                     requireWanted(wanted);
@@ -42,7 +56,7 @@ public record Errands(PatientCalls calls, StoreLimits limits) {
                                     at,
                                     TransferCalls.AWAIT,
                                     new Await(
-                                            last[0].ticket(), calls.slackFor(at).toMillis()),
+                                            last[0].ticket(), calls.slackFor(at).toMillis(), pace.get()),
                                     limits.callTimeout())
                             .thenAccept(answer -> last[0] = answer.body());
                 })

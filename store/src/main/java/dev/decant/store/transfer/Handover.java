@@ -17,7 +17,6 @@ import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.replica.RowRoom;
 import dev.decant.store.transfer.TransferCalls.Carry;
 import dev.decant.store.transfer.TransferCalls.Outcome;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -40,7 +39,7 @@ final class Handover {
     private final Carry carry;
     private final Shard keeper;
     private final HashRange range;
-    private final BooleanSupplier wanted;
+    private final CarryPace pace;
     private final SettledMarkers settled;
     private final DoubtedRows aside;
 
@@ -53,12 +52,16 @@ final class Handover {
     private Outcome outcome = Outcome.DONE;
 
     Handover(Workbench bench, ReplicaSnapshot snapshot, Carry carry, Shard keeper, BooleanSupplier wanted) {
+        this(bench, snapshot, carry, keeper, new CarryPace(bench.ports().loop(), carry, wanted));
+    }
+
+    Handover(Workbench bench, ReplicaSnapshot snapshot, Carry carry, Shard keeper, CarryPace pace) {
         this.bench = bench;
         this.snapshot = snapshot;
         this.carry = carry;
         this.keeper = keeper;
         this.range = carry.from().range().within(keeper.range());
-        this.wanted = wanted;
+        this.pace = pace;
         this.aside = new DoubtedRows(bench, snapshot, carry, keeper);
         this.settled = new SettledMarkers(carry.sieve(), snapshot, carry.from(), KeySpan.of(range), bench.limits());
         this.doubtedUpTo = carry.sieve()
@@ -105,7 +108,7 @@ final class Handover {
     private CompletableFuture<Void> withRoom(Function<RowRoom.Share, CompletableFuture<Void>> step) {
         return bench.quorums().groups().group(keeper.group()).thenCompose(group -> {
             boolean isNear = group.isIn(bench.site()) && bench.siteOf(carry).equals(bench.site());
-            RowRoom.Share room = bench.run().shareForCarry(carry.priority(), !isNear);
+            RowRoom.Share room = bench.run().shareForCarry(pace.priority().orElse(carry.priority()), !isNear);
             return room.await(2L * bench.limits().pageBytes())
                     .thenCompose(granted -> step.apply(room))
                     .whenComplete((done, failure) -> room.close());
@@ -258,16 +261,12 @@ final class Handover {
                     quorum.forEach(
                             answer -> keeperHad = keeperHad.raise(answer.body().vector()));
                     outcome = outcome.then(new Outcome(0, 0, rows.size(), bytes));
-                    return carry.bytesPerSecond() == 0
-                            ? Async.done()
-                            : Async.sleep(
-                                    bench.ports().loop(),
-                                    Duration.ofSeconds(bytes).dividedBy(carry.bytesPerSecond()));
+                    return pace.restAfter(bytes);
                 });
     }
 
     private <T> CompletableFuture<T> paced(Supplier<T> work) {
-        Errands.requireWanted(wanted);
-        return bench.ports().workers().paced(carry.priority(), work);
+        Errands.requireWanted(pace::isWanted);
+        return bench.work(pace.priority(), work);
     }
 }

@@ -12,6 +12,7 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ScanAllowance;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -172,9 +173,10 @@ final class PieceReceiver {
 
     private CompletableFuture<Void> mend(Verify verify, List<HashRange> differing, BooleanSupplier wanted) {
         KeySpan[] rest = {verify.span()};
+        ScanAllowance allowance = new ScanAllowance(Math.max(bench.limits().pageBytes(), verify.bytes()));
         return Async.repeatWhile(() -> !rest[0].hashes().withinAny(differing).isEmpty(), () -> {
             Errands.requireWanted(wanted);
-            return mendStart(verify, rest[0], differing).thenAccept(end -> rest[0] = rest[0].beyond(end));
+            return mendStart(verify, rest[0], differing, allowance).thenAccept(end -> rest[0] = rest[0].beyond(end));
         });
     }
 
@@ -184,10 +186,10 @@ final class PieceReceiver {
      *
      * @return the cut up to which the ranges are mended
      */
-    private CompletableFuture<Key> mendStart(Verify verify, KeySpan rest, List<HashRange> ranges) {
+    private CompletableFuture<Key> mendStart(Verify verify, KeySpan rest, List<HashRange> ranges, ScanAllowance allowance) {
         Shard shard = verify.shard();
         Map<Key, Row> own = new LinkedHashMap<>();
-        return bench.read(paceOf(verify), snapshot -> {
+        return bench.read(allowance.pace(paceOf(verify)), snapshot -> {
                     Key end = Pages.scan(
                             snapshot, shard, rest, ranges, bench.limits().pageBytes(), row -> {
                                 if (row.isIntact()) {
@@ -212,6 +214,7 @@ final class PieceReceiver {
                                 bench.limits().callTimeout().multipliedBy(3)))
                 .thenCompose(answer -> {
                     Mending mending = answer.body();
+                    allowance.spend(Math.max(Row.bytesOf(mending.rows()), Row.bytesOf(List.copyOf(own.values()))));
                     List<Row> rows = new ArrayList<>();
                     mending.rows().forEach(row -> rows.add(Pages.requireIntact(shard, row)));
                     mending.surplus().forEach(key -> rows.add(requireNonNull(own.get(key))));

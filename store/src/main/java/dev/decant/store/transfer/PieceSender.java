@@ -7,6 +7,7 @@ import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ScanAllowance;
 import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Provenance;
@@ -61,12 +62,17 @@ final class PieceSender {
         KeySpan all = KeySpan.of(send.range());
         KeySpan[] rest = {send.start().map(all::beyond).orElse(all)};
         return (send.forQuorum() ? bench.coverQuorum(send.from(), send.pace(), wanted) : Async.done())
-                .thenCompose(covered -> Async.repeatWhile(
+                // A mover's chunk ends after its bytes, wherever that is. A replica's copy goes on to the shard's end.
+                .thenCompose(covered -> send.start().isPresent()
+                        ? CompletableFuture.completedFuture(new ScanAllowance(send.bytes()))
+                        : bench.allowanceFor(send.from(), send.pace()))
+                .thenCompose(allowance -> Async.repeatWhile(
                         () -> !rest[0].isEmpty()
                                 && (sent[0].bytes() <= send.bytes() * 3 / 4
                                         || (send.start().isEmpty()
                                                 && !rest[0].from().isFirst())),
-                        () -> sendPiece(send, rest[0], wanted).thenAccept(piece -> {
+                        () -> sendPiece(send.at(allowance.pace(send.pace())), rest[0], wanted).thenAccept(piece -> {
+                            allowance.spend(piece.size.bytes());
                             sent[0] = sent[0].then(piece.size);
                             rest[0] = rest[0].beyond(piece.span.to());
                         })))

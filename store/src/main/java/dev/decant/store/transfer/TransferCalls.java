@@ -112,8 +112,28 @@ public final class TransferCalls {
         }
     }
 
-    /** @param slackMillis how much longer a lag may make the time until the caller asks again */
-    public record Await(@Tag(1) long ticket, @Tag(80) long slackMillis) {}
+    /**
+     * @param slackMillis how much longer a lag may make the time until the caller asks again
+     * @param pace replaces that with which a carry began
+     */
+    public record Await(
+            @Tag(1) long ticket,
+            @Tag(80) long slackMillis,
+            @Tag(81) Optional<Pace> pace) {}
+
+    /**
+     * @param priority absent if no budget and no hold stands in the way
+     * @param bytesPerSecond 0 for no limit
+     */
+    public record Pace(@Tag(1) Optional<WorkPriority> priority, @Tag(2) long bytesPerSecond) {
+        public static Pace of(WorkPriority priority) {
+            return new Pace(Optional.of(priority), 0);
+        }
+
+        public Pace sharedBy(int carries) {
+            return bytesPerSecond == 0 ? this : new Pace(priority, Math.max(1, bytesPerSecond / carries));
+        }
+    }
 
     /**
      * @param needed how many of the holders must take each piece
@@ -148,7 +168,11 @@ public final class TransferCalls {
             @Tag(7) Optional<WorkPriority> pace,
             @Tag(30) Optional<Sieve> sieve,
             @Tag(70) long chunk,
-            @Tag(90) Optional<Key> start) {}
+            @Tag(90) Optional<Key> start) {
+        Send at(Optional<WorkPriority> other) {
+            return new Send(from, to, range, bytes, baseline, forQuorum, other, sieve, chunk, start);
+        }
+    }
 
     /** @param logsAll the receivers also log the rows that no log of the sender has */
     public record Baseline(@Tag(1) LogVector vector, @Tag(2) boolean logsAll) {

@@ -5,6 +5,7 @@ import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ScanAllowance;
 import dev.decant.store.call.Answer;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
@@ -16,6 +17,7 @@ import dev.decant.store.quorum.Quorums;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.MarkReader.Mark;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -52,6 +54,12 @@ record Workbench(
 
     <T> CompletableFuture<T> read(Optional<WorkPriority> pace, Function<ReplicaSnapshot, T> read) {
         return withSnapshot(snapshot -> work(pace, () -> read.apply(snapshot)));
+    }
+
+    /** For a scan of a whole shard. One without a pace needs no allowance, so it is not measured. */
+    CompletableFuture<ScanAllowance> allowanceFor(Shard shard, Optional<WorkPriority> pace) {
+        return (pace.isPresent() ? run.sizesOf(List.of(shard)) : CompletableFuture.completedFuture(List.of(0L)))
+                .thenApply(sizes -> new ScanAllowance(Math.max(limits.pieceBytes(), sizes.get(0))));
     }
 
     /** @param expected 0 for any */

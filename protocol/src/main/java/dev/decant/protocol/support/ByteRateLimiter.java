@@ -1,4 +1,4 @@
-package dev.decant.mover.pacing;
+package dev.decant.protocol.support;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /** Each caller goes on once those before it have been paid for, at a rate that may change. A quiet spell earns no burst. */
-final class ByteRateLimiter {
+public final class ByteRateLimiter {
     /** The rate may rise meanwhile. */
     private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
 
@@ -21,13 +21,13 @@ final class ByteRateLimiter {
     private long owedAt;
     private boolean isTimerSet;
 
-    ByteRateLimiter(ProtocolLoop loop, LongSupplier bytesPerSecond) {
+    public ByteRateLimiter(ProtocolLoop loop, LongSupplier bytesPerSecond) {
         this.loop = loop;
         this.bytesPerSecond = bytesPerSecond;
         this.owedAt = loop.nanos();
     }
 
-    CompletableFuture<Void> acquire(long bytes) {
+    public CompletableFuture<Void> acquire(long bytes) {
         Waiter waiter = new Waiter(bytes, new CompletableFuture<>());
         waiting.add(waiter);
         serve();
@@ -35,12 +35,12 @@ final class ByteRateLimiter {
     }
 
     /** For work that turned out larger, or smaller, than it was thought. */
-    void charge(long bytes) {
+    public void charge(long bytes) {
         owe(bytes);
         serve();
     }
 
-    boolean hasWaiters() {
+    public boolean hasWaiters() {
         return !waiting.isEmpty();
     }
 
