@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.decant.budget.Pools;
 import dev.decant.budget.WorkBudget;
 import dev.decant.os.FullCompiler;
-import dev.decant.os.IdleClass;
 import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
@@ -51,7 +50,7 @@ public final class PacedWorkers implements Workers {
     private final ExecutorService ordinary;
     private final ExecutorService idle;
     private final Semaphore freeThreads;
-    private final Starvation starvation = new Starvation();
+    private final IdleTurns idleTurns;
     private final Map<WorkPriority, Line> lines = new EnumMap<>(WorkPriority.class);
 
     public PacedWorkers(String node, Executor loop, WorkBudget budget, int cores, LongSupplier threadCpuNanos) {
@@ -64,13 +63,8 @@ public final class PacedWorkers implements Workers {
         urgent = Pools.of("work-now", 2 * threads, MOST_QUEUED);
         foremost = Pools.of("work-ahead", threads, MOST_QUEUED);
         ordinary = Pools.of("work-paced", threads, threads);
-        idle = Pools.of(
-                task -> Pools.named("work-idle").newThread(() -> {
-                    IdleClass.enter();
-                    task.run();
-                }),
-                threads,
-                threads);
+        idle = Pools.of("work-idle", threads, threads);
+        idleTurns = new IdleTurns(threadCpuNanos);
         freeThreads = new Semaphore(threads, true);
         for (WorkPriority priority : WorkPriority.values()) {
             lines.put(priority, new Line(priority));
@@ -173,23 +167,20 @@ public final class PacedWorkers implements Workers {
             owedNanos.addAndGet(paid);
             freeThreads.acquireUninterruptibly();
             queued.decrementAndGet();
-            long began = System.nanoTime();
-            boolean givesWay = canWait && !starvation.lasts(began);
+            boolean givesWay = canWait && idleTurns.areWorthTaking();
             (givesWay ? idle : ordinary).execute(() -> {
                 long before = threadCpuNanos.getAsLong();
-                long waitedBefore = givesWay ? Starvation.waitedNanos() - (System.nanoTime() - began) : 0;
                 try {
-                    piece.run();
+                    if (givesWay) {
+                        idleTurns.take(piece);
+                    } else {
+                        piece.run();
+                    }
                 } finally {
                     long used = threadCpuNanos.getAsLong() - before;
                     long cost = (long) (used * (1 + ELSEWHERE)) + (priority.isOfMove() ? ELSEWHERE_NANOS : 0);
                     lastNanos = cost;
                     owedNanos.addAndGet(cost - paid);
-                    if (givesWay) {
-                        long waited = Starvation.waitedNanos() - waitedBefore;
-                        long ended = System.nanoTime();
-                        starvation.observe(ended - waited - used, ended, used);
-                    }
                     freeThreads.release();
                     leave();
                     payMeanwhile();

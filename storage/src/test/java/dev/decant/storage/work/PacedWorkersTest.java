@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -101,20 +102,37 @@ class PacedWorkersTest {
 
     @Test
     void aMoveRunsInTheIdleClassAndAHandoverDoesNot() {
-        String granted = CompletableFuture.supplyAsync(
-                        () -> {
-                            IdleClass.enter();
-                            return schedulingPolicy();
-                        },
-                        task -> new Thread(task).start())
-                .join();
-        assumeThat(granted).as("what this kernel grants").isEqualTo("5");
+        assumeIdleClass();
         assertThat(workers.paced(WorkPriority.MOVE, PacedWorkersTest::schedulingPolicy)
                         .join())
                 .isEqualTo("5");
         assertThat(workers.paced(WorkPriority.HANDOVER, PacedWorkersTest::schedulingPolicy)
                         .join())
                 .isEqualTo(schedulingPolicy());
+    }
+
+    @Test
+    void aThreadThatAPieceStartsDoesNotStayInTheIdleClass() {
+        assumeIdleClass();
+        CompletableFuture<Void> isOrdinary = workers.paced(
+                        WorkPriority.MOVE,
+                        () -> CompletableFuture.runAsync(
+                                PacedWorkersTest::awaitOrdinaryClass, Pools.of("started-by-a-piece", 1, 1)))
+                .join();
+
+        assertThat(isOrdinary).succeedsWithin(Duration.ofMinutes(2));
+    }
+
+    /** As one that gets no core, it cannot end while it is in that class. */
+    @Test
+    void aPieceThatDoesNotEndIsTakenOutOfTheIdleClass() {
+        assumeIdleClass();
+        CompletableFuture<String> piece = workers.paced(WorkPriority.MOVE, () -> {
+            awaitOrdinaryClass();
+            return "ended";
+        });
+
+        assertThat(piece).succeedsWithin(Duration.ofMinutes(2));
     }
 
     @Test
@@ -128,6 +146,16 @@ class PacedWorkersTest {
         assertThat(starvation.lasts(12 * second)).isFalse();
         starvation.observe(12 * second, 13 * second, second / 100);
         assertThat(starvation.lasts(50 * second)).isTrue();
+    }
+
+    private static void assumeIdleClass() {
+        assumeThat(IdleClass.canBeLeft()).as("what this kernel grants").isTrue();
+    }
+
+    private static void awaitOrdinaryClass() {
+        while (schedulingPolicy().equals("5")) {
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
     }
 
     private static String schedulingPolicy() {

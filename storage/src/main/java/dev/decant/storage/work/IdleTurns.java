@@ -1,0 +1,80 @@
+package dev.decant.storage.work;
+
+import dev.decant.budget.Pools;
+import dev.decant.os.IdleClass;
+import dev.decant.protocol.support.Bugs;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs pieces of work in Linux's idle class, under one rule: a thread is in that class only for the first second of a piece. A watch
+ * takes out any other that it finds there. That frees a piece which gets no core, and any thread that the JDK, RocksDB or a pool
+ * has started from within a piece. A process that may not take threads out of the class never enters it. Journal 4141.
+ */
+final class IdleTurns {
+    private static final long LONGEST_TURN_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long WATCH_EVERY_MILLIS = 250;
+
+    private final LongSupplier threadCpuNanos;
+    private final boolean isAllowed = IdleClass.canBeLeft();
+    private final Starvation starvation = new Starvation();
+
+    /** When each turn that is under way began, by its thread. */
+    private final Map<Integer, Long> turns = new ConcurrentHashMap<>();
+
+    /** Whether a turn has ended since the watch last looked, or it found a thread then that may have started another. */
+    private final AtomicBoolean mayHaveStrays = new AtomicBoolean();
+
+    IdleTurns(LongSupplier threadCpuNanos) {
+        this.threadCpuNanos = threadCpuNanos;
+        if (isAllowed) {
+            Executors.newSingleThreadScheduledExecutor(Pools.named("idle-watch"))
+                    .scheduleWithFixedDelay(
+                            Bugs.guarded(this::watch), WATCH_EVERY_MILLIS, WATCH_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** False also for a while after turns have got no core. */
+    boolean areWorthTaking() {
+        return isAllowed && !starvation.lasts(System.nanoTime());
+    }
+
+    /** The caller is an ordinary thread again afterwards, so it can take locks that others need. */
+    void take(Runnable piece) {
+        int thread = IdleClass.ownId();
+        long cpuBefore = threadCpuNanos.getAsLong();
+        long waitedBefore = Starvation.waitedNanos();
+        turns.put(thread, System.nanoTime());
+        IdleClass.enter();
+        try {
+            piece.run();
+        } finally {
+            boolean wasFreed = !IdleClass.has(thread);
+            IdleClass.takeOut(thread);
+            mayHaveStrays.set(true);
+            turns.remove(thread);
+            // A piece that was freed may have got all of its CPU only then.
+            long used = wasFreed ? 0 : threadCpuNanos.getAsLong() - cpuBefore;
+            long waited = Starvation.waitedNanos() - waitedBefore;
+            long ended = System.nanoTime();
+            starvation.observe(ended - waited - used, ended, used);
+        }
+    }
+
+    private void watch() {
+        if (mayHaveStrays.getAndSet(false) || !turns.isEmpty()) {
+            for (int thread : IdleClass.members()) {
+                Long began = turns.get(thread);
+                if (began == null || System.nanoTime() - began > LONGEST_TURN_NANOS) {
+                    IdleClass.takeOut(thread);
+                    mayHaveStrays.set(true);
+                }
+            }
+        }
+    }
+}
