@@ -62,15 +62,33 @@ record KeyedAnswers(ProtocolLoop loop, Catalog catalog, AnswerArchive archive) {
                             "this idempotency key was refused before, so use a new one: " + first.getMessage())));
         }
         return Async.call(call).exceptionallyCompose(failure -> {
-            // A table that is not ready soon will be, and its caller is told to try again.
-            CompletableFuture<?> filed = !key.isEmpty()
-                            && Async.cause(failure) instanceof RequestRefused refusal
-                            && !refusal.code().equals("table-not-ready")
+            CompletableFuture<?> filed = Async.cause(failure) instanceof RequestRefused refusal && isFinal(key, refusal)
                     ? archive.fileRefusal(facts.table(), key, refusal)
                             .thenCompose(written -> passOn(facts, key, refusal))
                     : Async.done();
             return filed.thenCompose(done -> CompletableFuture.failedFuture(failure));
         });
+    }
+
+    /** A table that is not ready soon will be, and its caller is told to try again. */
+    static boolean isFinal(String key, RequestRefused refusal) {
+        return !key.isEmpty() && !refusal.code().equals("table-not-ready");
+    }
+
+    /**
+     * For a call that a site obeys without asking the others. Its caller may hear of a refusal only once every site has that, or the
+     * other side of a cut would obey the next try. Gives what any site knows of the table by then, as one may have obeyed a try before.
+     */
+    CompletableFuture<TableFacts> spread(String table, String key, RequestRefused refusal) {
+        return archive.findInAnySite(table, key)
+                .thenCompose(spread -> catalog.settle(table))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Async.cause(failure) instanceof Unavailable cause
+                                ? new Unavailable(
+                                        "this site would refuse the call (%s), but every site must hear of that first: %s"
+                                                .formatted(refusal.getMessage(), cause.getMessage()),
+                                        cause)
+                                : failure));
     }
 
     private CompletableFuture<Void> passOn(TableFacts facts, String key, RequestRefused refusal) {

@@ -29,6 +29,7 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -72,34 +73,46 @@ public final class MoveCommands {
         // A batch keeps its lines' refusals itself.
         String answerKey =
                 request.terms().batch().isEmpty() ? TableCommandQueue.digest("move", request.idempotencyKey()) : "";
+        return commandQueue
+                .change(table.name(), facts -> findRepeat(facts, table, request).thenCompose(same -> same.isPresent()
+                        ? describe(facts, same.get(), detailed).thenApply(CompletableFuture::completedFuture)
+                        : order(facts, table, request, id, answerKey, by)))
+                .thenCompose(answer -> answer);
+    }
+
+    private CompletableFuture<Optional<OrderState>> findRepeat(TableFacts facts, TableRef table, MoveRequest request) {
+        return commandQueue.findRepeated(facts, keyOf(facts, table, request), request::gave);
+    }
+
+    /** The outer future ends this command's turn. A refusal's answer may then wait for other sites, which must hold up no cancel. */
+    private CompletableFuture<CompletableFuture<MoveStatus>> order(
+            TableFacts facts, TableRef table, MoveRequest request, String id, String answerKey, String by) {
         KeyedAnswers answers = commandQueue.answers();
-        return commandQueue.change(table.name(), facts -> {
-            String key = table.in(facts).map(it -> keyOf(it.number(), request)).orElse("");
-            return commandQueue
-                    .findRepeated(facts, key, request::gave)
-                    .thenCompose(same -> same.isPresent()
-                            ? describe(facts, same.get(), detailed)
-                            : answers.inReach(table.name(), answerKey)
-                                    .thenCompose(earlier -> requireUnusedBefore(facts, table, request)
-                                            .thenCompose(unused -> commandQueue.lookForPlacement(request.placement()
-                                                    .or(() -> table.in(facts)
-                                                            .flatMap(TableIncarnation::primary)
-                                                            .map(Storage::placement))))
-                                            .thenCompose(looked -> answers.unlessRefused(
-                                                    facts,
-                                                    answerKey,
-                                                    earlier,
-                                                    () -> enqueue(
-                                                            facts,
-                                                            newMove(
-                                                                    table.name(),
-                                                                    table.in(facts)
-                                                                            .orElseThrow(table::notFound),
-                                                                    request,
-                                                                    id,
-                                                                    commandQueue.origin(by, key)),
-                                                            request.runs())))));
-        });
+        Supplier<CompletableFuture<MoveStatus>> call = () -> enqueue(
+                facts,
+                newMove(
+                        table.name(),
+                        table.in(facts).orElseThrow(table::notFound),
+                        request,
+                        id,
+                        commandQueue.origin(by, keyOf(facts, table, request))),
+                request.runs());
+        return answers.inReach(table.name(), answerKey).thenCompose(earlier -> requireUnusedBefore(facts, table, request)
+                .thenCompose(unused -> commandQueue.lookForPlacement(request.placement()
+                        .or(() -> table.in(facts).flatMap(TableIncarnation::primary).map(Storage::placement))))
+                .thenCompose(looked -> answers.unlessRefused(facts, answerKey, earlier, call)
+                        .handle((move, failure) -> failure == null
+                                ? CompletableFuture.completedFuture(move)
+                                : answerFailure(table, request, answerKey, failure))));
+    }
+
+    private CompletableFuture<MoveStatus> answerFailure(
+            TableRef table, MoveRequest request, String answerKey, Throwable failure) {
+        if (!(Async.cause(failure) instanceof RequestRefused refusal) || !KeyedAnswers.isFinal(answerKey, refusal)) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        return commandQueue.answers().spread(table.name(), answerKey, refusal).thenCompose(facts -> findRepeat(facts, table, request)
+                .thenCompose(same -> statuses.ofMove(facts, same.orElseThrow(() -> refusal))));
     }
 
     /** @param runs the groups that a plan has chosen, or none */
@@ -172,6 +185,10 @@ public final class MoveCommands {
                 .filter(keeper -> keeper.order().target().equals(StatusReporter.from(facts, move)))
                 .findFirst()
                 .map(keeper -> brief(facts, keeper));
+    }
+
+    private static String keyOf(TableFacts facts, TableRef table, MoveRequest request) {
+        return table.in(facts).map(it -> keyOf(it.number(), request)).orElse("");
     }
 
     private static String keyOf(int incarnation, MoveRequest request) {
