@@ -91,7 +91,8 @@ class SteadyStatusTest {
         MoveStatus cancel = purgedCancelThatCrossedAPromotion();
 
         assertThat(cancel.to().fits("hot", 1)).isTrue();
-        assumeTrue(cancel.from().fits("cold", 1), "expected to fail: only the pruned move described that copy");
+        assertThat(cancel.from().fits("cold", 1)).isTrue();
+        assertThat(store.ask(role -> role.tables().describe("t")).move().map(MoveStatus::from)).contains(cancel.from());
     }
 
     private MoveStatus purgedCancelThatCrossedAPromotion() {

@@ -55,10 +55,18 @@ public record MoveStatus(
     }
 
     MoveStatus with(Optional<String> obstacle, Erasure other) {
+        return with(from, obstacle, other);
+    }
+
+    MoveStatus from(Storage source) {
+        return with(source, waitingFor, erasure);
+    }
+
+    private MoveStatus with(Storage source, Optional<String> obstacle, Erasure other) {
         return new MoveStatus(
                 table,
                 order,
-                from,
+                source,
                 step,
                 superseded,
                 paused,

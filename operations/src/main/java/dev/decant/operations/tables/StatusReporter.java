@@ -1,6 +1,7 @@
 package dev.decant.operations.tables;
 
 import dev.decant.mover.catalog.CollectionBoard;
+import dev.decant.mover.catalog.OrderArchive;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.Checkpoints;
 import dev.decant.mover.copy.Checkpoints.Prefill;
@@ -9,6 +10,7 @@ import dev.decant.mover.schedule.WaitReasons;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
@@ -18,6 +20,7 @@ import dev.decant.protocol.move.MoveStateMachine;
 import dev.decant.protocol.move.NextAction;
 import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.sites.SiteFact;
@@ -34,11 +37,13 @@ final class StatusReporter {
     private final Settings settings;
     private final WaitReasons notes;
     private final Checkpoints checkpoints;
+    private final OrderArchive history;
 
     StatusReporter(Ports ports, Settings settings) {
         this.ports = ports;
         this.settings = settings;
         this.notes = new WaitReasons(ports, settings);
+        this.history = new OrderArchive(ports.metadata());
         this.checkpoints = new Checkpoints(ports, settings);
     }
 
@@ -83,6 +88,7 @@ final class StatusReporter {
                 ? checkpoints.prefillOf(move.order().moveId()).exceptionally(failure -> Prefill.NONE)
                 : CompletableFuture.completedFuture(Prefill.NONE);
         return noted.thenCombine(copying, (obstacles, passes) -> ofMove(facts, move, obstacles, passes))
+                .thenCompose(status -> withTrueSource(facts, move, status))
                 .thenCompose(status -> withErasure(facts, status));
     }
 
@@ -128,6 +134,18 @@ final class StatusReporter {
                         .formatted(it.storage(), facts.table(), it.by().moveId()));
     }
 
+    /** A storage's id names the order that made it, and that order is filed in every site before any prunes it. */
+    private CompletableFuture<MoveStatus> withTrueSource(TableFacts facts, OrderState move, MoveStatus status) {
+        Optional<String> left = copyLeftBy(facts, move, status.from());
+        if (left.isEmpty()) {
+            return CompletableFuture.completedFuture(status);
+        }
+        String maker = OrderRank.makerOf(left.get());
+        return history.find(facts.table(), maker)
+                .thenApply(filed -> status.from(filed.flatMap(it -> it.order().target())
+                        .orElseThrow(() -> new Unavailable("the catalog lacks the record of move " + maker))));
+    }
+
     /** From the facts alone. */
     MoveStatus brief(TableFacts facts, OrderState move) {
         return ofMove(facts, facts.asShown(move, settings.sites()), List.of(), Prefill.NONE);
@@ -145,7 +163,7 @@ final class StatusReporter {
                 !driven && !purged,
                 driven && !purged && move.isPaused(),
                 move.order().terms().hold() && !move.isHeld(),
-                isUndoable(facts, move, oldCopyOf(move, from)),
+                isUndoable(facts, move, copyLeftBy(facts, move, from).map(id -> new Storage(id, "", 1)).orElse(from)),
                 wayBack(facts, move)
                         .filter(back -> isCancellable(facts, move, back))
                         .isPresent(),
@@ -197,15 +215,17 @@ final class StatusReporter {
                 && incarnation.find(move.rank()).isEmpty();
     }
 
-    /** Once a promotion that a cancel has crossed is pruned, only the cancel's sweeps name the copy that it left. */
-    private static Storage oldCopyOf(OrderState move, Storage from) {
-        return move.confirmations().stream()
-                .filter(it -> it.step() == Step.MIRRORING && move.order().targets(from))
+    /**
+     * An order that has crossed a promotion names a wrong source: a cancel names its own target. Once that promotion is pruned,
+     * only the order's confirmations give the id of the copy that it left. Empty if there is no such other copy.
+     */
+    private static Optional<String> copyLeftBy(TableFacts facts, OrderState move, Storage from) {
+        List<String> swept = move.confirmations().stream()
+                .filter(it -> (it.step() == Step.MIRRORING || it.step() == Step.COPIED) && !it.primary().isEmpty())
                 .map(Fact.Confirmed::primary)
-                .filter(id -> !id.isEmpty() && !id.equals(from.id()))
-                .findFirst()
-                .map(id -> new Storage(id, "", 1))
-                .orElse(from);
+                .toList();
+        boolean isWrong = move.order().targets(from) || (!swept.contains(from.id()) && !isUndoable(facts, move, from));
+        return swept.stream().filter(id -> isWrong && !id.equals(from.id())).findFirst();
     }
 
     static boolean isUndoable(TableFacts facts, OrderState move, Storage from) {

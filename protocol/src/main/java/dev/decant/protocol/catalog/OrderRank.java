@@ -118,6 +118,11 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
         return new Storage(key.substring(NUMBER_AT, ATTEMPT_AT), placement, shards);
     }
 
+    /** The {@link #moveId} of the order that made the storage of this id. */
+    public static String makerOf(String storageId) {
+        return storageId.substring(ID_AT - NUMBER_AT);
+    }
+
     public boolean made(Storage storage) {
         return key.startsWith(storage.id(), NUMBER_AT) && key.endsWith(FIRST_ATTEMPT);
     }
