@@ -15,6 +15,8 @@ import dev.decant.sim.nodes.StoreWorld;
 import dev.decant.sim.store.CallOutcome;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** East has promoted a move in a cut, and another order follows before west has confirmed that. */
 class FollowedPromotionsTest {
@@ -33,8 +35,9 @@ class FollowedPromotionsTest {
         store.await(first, Step.PROMOTED);
     }
 
-    @Test
-    void itComesToBePromotedEverywhereIfAMoveFollowsBetweenASwitchAndItsConfirmation() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itComesToBePromotedEverywhereIfAMoveFollowsBetweenASwitchAndItsConfirmation(boolean isCancelled) {
         store.world()
                 .backend()
                 .setFaultInjector(call -> Optional.of(CallOutcome.REFUSED)
@@ -44,7 +47,8 @@ class FollowedPromotionsTest {
         store.world().runFor(ofSeconds(4));
         assertThat(statusOf(first).promotedEverywhere()).isFalse();
 
-        MoveStatus next = store.move("t", "cold", 2);
+        MoveStatus second = store.move("t", "cold", 2);
+        MoveStatus next = isCancelled ? cancel("east", second) : second;
         store.world().runFor(ofSeconds(4));
         store.world().backend().setFaultInjector(call -> Optional.empty());
         store.await(next, Step.PURGED);

@@ -11,6 +11,7 @@ import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.move.Circumstances;
 import dev.decant.protocol.move.MoveStateMachine;
 import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.NextAction;
@@ -91,17 +92,6 @@ public final class MoveReconciler {
             List<MoveTask> tasks = planned.stream()
                     .filter(task -> !aside.contains(task.order().rank()))
                     .toList();
-            Optional<MoveTask> stray = tasks.stream().filter(this::isLeftBehind).findFirst();
-            if (stray.isPresent()) {
-                return work(job, stray.get(), owned, tidyUp(stray.get()));
-            }
-            for (MoveTask task : tasks) {
-                Optional<OrderState> overtaken = overtakenPromotion(task)
-                        .filter(it -> it.awaited(settings.sites()).contains(settings.site()));
-                if (overtaken.isPresent()) {
-                    return work(job, task, owned, steps.confirmOvertaken(task, overtaken.get()));
-                }
-            }
             CompletableFuture<Optional<Duration>> rest =
                     !tasks.isEmpty() && tasks.get(0).action() instanceof NextAction.Admit
                             ? admit(job, tasks, owned, admission)
@@ -143,12 +133,18 @@ public final class MoveReconciler {
     }
 
     private CompletableFuture<Void> perform(MoveTask task) {
-        if (isHeldBack(task)) {
+        if (task.action() instanceof NextAction.TidyUp) {
+            return tidyUp(task);
+        }
+        if (task.action() instanceof NextAction.ConfirmOvertaken overtaken) {
+            return steps.confirmOvertaken(task, overtaken.promoted());
+        }
+        if (task.action() instanceof NextAction.SitOutHold) {
             // Only the wait: the facts may be others afterwards.
             task.mayWaitFor(() -> Optional.of("an operator's hold to end"));
-            return background.waitWhile(() -> task.isWanted() && isHeldBack(task));
+            return background.waitWhile(() -> task.isWanted() && background.isAnySiteHeld());
         }
-        if (awaitsItsCancel(task)) {
+        if (task.action() instanceof NextAction.SitOutCancel) {
             task.mayWaitFor(() -> Optional.of("its batch to cancel it"));
             // Not for as long as that takes: if another site has promoted the move, the batch waits for this one.
             return Async.sleep(loop, limits.lately());
@@ -176,18 +172,6 @@ public final class MoveReconciler {
                 : steps.confirm(task, task.step());
     }
 
-    /** A batch that has just lost its site has no driver for a moment, and its moves must not slip through meanwhile. */
-    private boolean awaitsItsCancel(MoveTask task) {
-        return !task.incarnation().top().reached(Step.PROMOTED) && batches.isCancelled(task.order());
-    }
-
-    /** A batch may have ended without its lines, or its last report got out of a retired site and this move's cancel not. */
-    private boolean isLeftBehind(MoveTask task) {
-        return task.facts().isDriven(task.order().rank())
-                && batches.isLeftBehind(task.incarnation().top())
-                && MoveStateMachine.of(settings).isHome(task.incarnation().top());
-    }
-
     /** Every site is asked first, as a batch's end leaves a promoted move where it is. */
     private CompletableFuture<Void> tidyUp(MoveTask task) {
         return catalogAccess
@@ -198,35 +182,6 @@ public final class MoveReconciler {
                         .filter(top -> top.rank().equals(task.order().rank()) && batches.isLeftBehind(top))
                         .map(top -> batches.tidyUp(task.table(), top))
                         .orElse(Async.done()));
-    }
-
-    /**
-     * A promotion that a later order followed before every site had confirmed it. Its batch still waits for that. So do this
-     * site's clients, who need the old primary until the switch, unless the table is leaving or going back there. If it moves
-     * on, so does an operator who wants to switch the old ring off.
-     */
-    private Optional<OrderState> overtakenPromotion(MoveTask task) {
-        boolean needsSwitch = !task.order().isDeletion()
-                && task.facts().isDriven(task.order().rank())
-                && !task.incarnation().stillLiveIn(settings.site()).stream().allMatch(task.order()::targets);
-        // A confirmation would make void a cancel that its batch may have counted already.
-        boolean batchWaits = !task.order().isCancelByBatch();
-        return task.incarnation().liveOrders().stream()
-                .findFirst()
-                .filter(it -> needsSwitch
-                        || (task.order().kind() == Order.Kind.MOVE
-                                && it.order().from().isPresent())
-                        || (batchWaits && !it.order().terms().batch().isEmpty()))
-                .filter(it -> it.step() == Step.PROMOTED)
-                .filter(it -> task.order().rank().isAbove(it.rank())
-                        && !it.awaited(settings.sites()).isEmpty());
-    }
-
-    private boolean isHeldBack(MoveTask task) {
-        return task.order().kind() == Order.Kind.MOVE
-                && task.step() == Step.MIRRORING
-                && !task.incarnation().top().reached(Step.MIRRORING)
-                && background.isAnySiteHeld();
     }
 
     /** While a move has no room, the name's deleted incarnations go on: their purge may be what makes room. */
@@ -265,7 +220,7 @@ public final class MoveReconciler {
         Set<OrderRank> over = job.retentions().count(facts);
         return Stream.concat(
                         facts.driven().stream()
-                                .map(it -> new MoveTask(facts, it, machine.next(it, loop.wallMicros(), over))),
+                                .map(it -> new MoveTask(facts, it, machine.next(it, circumstancesOf(it.top(), over)))),
                         facts.lackingDeletion().stream()
                                 .map(it -> new MoveTask(facts, it, new NextAction.RecoverDeletion())))
                 .filter(task -> !(task.action() instanceof NextAction.Finished))
@@ -274,6 +229,11 @@ public final class MoveReconciler {
                         || task.incarnation().orders().size() > 1)
                 .sorted(Comparator.comparingInt(task -> urgency(task.action())))
                 .toList();
+    }
+
+    private Circumstances circumstancesOf(OrderState top, Set<OrderRank> over) {
+        return new Circumstances(
+                loop.wallMicros(), over, background.isAnySiteHeld(), batches.isCancelled(top.order()), batches.isLeftBehind(top));
     }
 
     private static int urgency(NextAction action) {
@@ -349,7 +309,7 @@ public final class MoveReconciler {
             return backOff.plus(batchingDelay.step());
         }
         if ((task.action() instanceof NextAction.AwaitAdmission
-                        || overtakenPromotion(task).isPresent())
+                        || MoveStateMachine.of(settings).overtakenPromotion(task.incarnation()).isPresent())
                 && job.isTimeToSend(limits.slowPoll())) {
             // An order whose write failed may have landed anywhere but at its home, and nobody sends an overtaken step
             // again.

@@ -57,13 +57,14 @@ public final class MoveTask {
 
     /** The step that this task works on. */
     public Step step() {
-        if (action instanceof NextAction.Admit) {
+        NextAction due = action instanceof NextAction.Before before ? before.due() : action;
+        if (due instanceof NextAction.Admit) {
             return Step.CREATED;
         }
-        if (action instanceof NextAction.Reach reach) {
+        if (due instanceof NextAction.Reach reach) {
             return reach.step();
         }
-        return action instanceof NextAction.Confirm confirm
+        return due instanceof NextAction.Confirm confirm
                 ? confirm.step()
                 : incarnation.top().step();
     }

@@ -1,6 +1,7 @@
 package dev.decant.protocol.move;
 
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import java.util.List;
 
@@ -32,6 +33,23 @@ public sealed interface NextAction {
 
     /** The order is finished: file and prune the older ones, and take it off the agenda. */
     record Close() implements Work {}
+
+    /** Work that comes before the action that is due. It counts as a part of that action's step. */
+    sealed interface Before extends Work {
+        NextAction due();
+    }
+
+    /** The order's batch has ended without it: cancel it, or resume it if it is promoted. */
+    record TidyUp(NextAction due) implements Before {}
+
+    /** A later order has followed this promotion before the site had confirmed it: switch if need be, and confirm it. */
+    record ConfirmOvertaken(OrderState promoted, NextAction due) implements Before {}
+
+    /** A move that entered MIRRORING would make work for a site that is held: wait, and say so. */
+    record SitOutHold(NextAction due) implements Before {}
+
+    /** The order's batch is cancelled, and has yet to cancel it: wait, and say so. */
+    record SitOutCancel(NextAction due) implements Before {}
 
     record AwaitSites(Step step, List<String> sites) implements NextAction {}
 
