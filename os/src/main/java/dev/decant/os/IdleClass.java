@@ -64,12 +64,17 @@ public final class IdleClass {
         String[] threads = new File("/proc/self/task").list();
         return threads == null
                 ? List.of()
-                : Arrays.stream(threads).map(Integer::valueOf).filter(IdleClass::has).toList();
+                : Arrays.stream(threads)
+                        .map(Integer::valueOf)
+                        .filter(IdleClass::has)
+                        .toList();
     }
 
     private static int readOwnId() {
         try {
-            return Integer.parseInt(Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString());
+            return Integer.parseInt(Files.readSymbolicLink(Path.of("/proc/thread-self"))
+                    .getFileName()
+                    .toString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -92,7 +92,8 @@ class SteadyStatusTest {
 
         assertThat(cancel.to().fits("hot", 1)).isTrue();
         assertThat(cancel.from().fits("cold", 1)).isTrue();
-        assertThat(store.ask(role -> role.tables().describe("t")).move().map(MoveStatus::from)).contains(cancel.from());
+        assertThat(store.ask(role -> role.tables().describe("t")).move().map(MoveStatus::from))
+                .contains(cancel.from());
     }
 
     private MoveStatus purgedCancelThatCrossedAPromotion() {

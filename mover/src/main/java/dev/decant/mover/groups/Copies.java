@@ -137,7 +137,8 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
     CompletableFuture<Outcome> carry(
             Storage from, Storage keeper, MarkerBaselines.Sieves sieves, Supplier<Pace> pace, BooleanSupplier wanted) {
         Outcome[] total = {Outcome.DONE};
-        Supplier<Pace> ofEach = () -> pace.get().sharedBy(Math.min(SHARDS_AT_ONCE, from.runs().size()));
+        Supplier<Pace> ofEach =
+                () -> pace.get().sharedBy(Math.min(SHARDS_AT_ONCE, from.runs().size()));
         return forEachShard(
                         from,
                         shard -> carry(shard, keeper, sieves, ofEach, wanted)
@@ -184,7 +185,11 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                 from -> stillHas(from, taken.within(from.range().within(shard.range())))))
                         .thenCompose(has -> has.contains(false) && Safeguard.CARRY_BACK.holds()
                                 ? carry(
-shard, source, MarkerBaselines.Sieves.NONE, () -> Pace.of(WorkPriority.REPAIR), wanted)
+                                                shard,
+                                                source,
+                                                MarkerBaselines.Sieves.NONE,
+                                                () -> Pace.of(WorkPriority.REPAIR),
+                                                wanted)
                                         .thenAccept(carried -> {})
                                 : Async.done()));
     }

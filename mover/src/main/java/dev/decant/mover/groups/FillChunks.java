@@ -80,7 +80,9 @@ public final class FillChunks {
                 return copies() && reach > reach(true)
                         ? largeLoads
                                 .computeIfAbsent(
-                                        new Destination(Shard.of(pass.to(), rest.from()).group(), priority == WorkPriority.OVERDUE),
+                                        new Destination(
+                                                Shard.of(pass.to(), rest.from()).group(),
+                                                priority == WorkPriority.OVERDUE),
                                         first -> new ConcurrencyLimiter(settings.limits()::lanes))
                                 .pass(chunk)
                         : chunk.get();

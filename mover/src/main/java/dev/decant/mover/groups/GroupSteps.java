@@ -371,7 +371,8 @@ public final class GroupSteps implements StepWork {
     private CompletableFuture<Void> carry(MoveTask task, TableIncarnation incarnation, Pacer pacer) {
         Optional<Storage> target = task.order().target();
         List<Storage> sources = carriedFrom(task, incarnation);
-        CarryRounds rounds = new CarryRounds(ports.loop(), pacer, settings.limits().shortRound(), backlogOf(incarnation));
+        CarryRounds rounds =
+                new CarryRounds(ports.loop(), pacer, settings.limits().shortRound(), backlogOf(incarnation));
         task.mayWaitFor(rounds::obstacle);
         return Async.repeatWhile(
                         () -> !sources.isEmpty() && rounds.beginNext(),
@@ -401,7 +402,9 @@ public final class GroupSteps implements StepWork {
                 .max()
                 .orElse(top.origin().micros());
         boolean isNew = top.target().filter(top.rank()::made).isPresent();
-        return Duration.ofMillis((ports.loop().wallMicros() - Math.max(since, isNew ? top.origin().micros() : 0)) / 1000);
+        return Duration.ofMillis((ports.loop().wallMicros()
+                        - Math.max(since, isNew ? top.origin().micros() : 0))
+                / 1000);
     }
 
     /**
@@ -464,7 +467,8 @@ public final class GroupSteps implements StepWork {
                 })
                 .thenAccept(carried -> {
                     if (carried.rows() > 0) {
-                        ports.events().record(Event.SWEEP_FOUND_ROWS, task.subject(), carried.rows() + " for " + target);
+                        ports.events()
+                                .record(Event.SWEEP_FOUND_ROWS, task.subject(), carried.rows() + " for " + target);
                     }
                 });
     }

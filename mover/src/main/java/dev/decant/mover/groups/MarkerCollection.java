@@ -293,11 +293,7 @@ final class MarkerCollection {
                 incarnation,
                 List.of(source, older),
                 copies.carry(
-                        source,
-                        older,
-                        MarkerBaselines.Sieves.NONE,
-                        () -> Pace.of(WorkPriority.MOVE),
-                        task::isWanted));
+                        source, older, MarkerBaselines.Sieves.NONE, () -> Pace.of(WorkPriority.MOVE), task::isWanted));
     }
 
     /** Nobody else fills the lost shards of a copy that is not live. */

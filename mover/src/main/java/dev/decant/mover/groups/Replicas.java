@@ -110,7 +110,11 @@ public final class Replicas {
     }
 
     CompletableFuture<Outcome> atReader(
-            Shard shard, int turn, List<Long> terms, Function<Holder, CompletableFuture<Outcome>> errand, BooleanSupplier wanted) {
+            Shard shard,
+            int turn,
+            List<Long> terms,
+            Function<Holder, CompletableFuture<Outcome>> errand,
+            BooleanSupplier wanted) {
         if (terms.isEmpty()) {
             return atFirstOf(List.of(), shard, turn, errand, wanted);
         }

@@ -233,7 +233,11 @@ public final class MoveReconciler {
 
     private Circumstances circumstancesOf(OrderState top, Set<OrderRank> over) {
         return new Circumstances(
-                loop.wallMicros(), over, background.isAnySiteHeld(), batches.isCancelled(top.order()), batches.isLeftBehind(top));
+                loop.wallMicros(),
+                over,
+                background.isAnySiteHeld(),
+                batches.isCancelled(top.order()),
+                batches.isLeftBehind(top));
     }
 
     private static int urgency(NextAction action) {
@@ -309,7 +313,9 @@ public final class MoveReconciler {
             return backOff.plus(batchingDelay.step());
         }
         if ((task.action() instanceof NextAction.AwaitAdmission
-                        || MoveStateMachine.of(settings).overtakenPromotion(task.incarnation()).isPresent())
+                        || MoveStateMachine.of(settings)
+                                .overtakenPromotion(task.incarnation())
+                                .isPresent())
                 && job.isTimeToSend(limits.slowPoll())) {
             // An order whose write failed may have landed anywhere but at its home, and nobody sends an overtaken step
             // again.

@@ -45,6 +45,11 @@ public final class MoveCommands {
      */
     public record Started(MoveStatus move, MoveStatus latest, Optional<MoveStatus> undoneBy) {}
 
+    /** It is given once the command's turn at its table is over. A refusal may wait for other sites, and must hold up no cancel. */
+    private interface Reply {
+        CompletableFuture<MoveStatus> give();
+    }
+
     private final Ports ports;
     private final CatalogAccess catalogAccess;
     private final TableCommandQueue commandQueue;
@@ -75,17 +80,16 @@ public final class MoveCommands {
                 request.terms().batch().isEmpty() ? TableCommandQueue.digest("move", request.idempotencyKey()) : "";
         return commandQueue
                 .change(table.name(), facts -> findRepeat(facts, table, request).thenCompose(same -> same.isPresent()
-                        ? describe(facts, same.get(), detailed).thenApply(CompletableFuture::completedFuture)
+                        ? CompletableFuture.<Reply>completedFuture(() -> describe(facts, same.get(), detailed))
                         : order(facts, table, request, id, answerKey, by)))
-                .thenCompose(answer -> answer);
+                .thenCompose(Reply::give);
     }
 
     private CompletableFuture<Optional<OrderState>> findRepeat(TableFacts facts, TableRef table, MoveRequest request) {
         return commandQueue.findRepeated(facts, keyOf(facts, table, request), request::gave);
     }
 
-    /** The outer future ends this command's turn. A refusal's answer may then wait for other sites, which must hold up no cancel. */
-    private CompletableFuture<CompletableFuture<MoveStatus>> order(
+    private CompletableFuture<Reply> order(
             TableFacts facts, TableRef table, MoveRequest request, String id, String answerKey, String by) {
         KeyedAnswers answers = commandQueue.answers();
         Supplier<CompletableFuture<MoveStatus>> call = () -> enqueue(
@@ -97,13 +101,16 @@ public final class MoveCommands {
                         id,
                         commandQueue.origin(by, keyOf(facts, table, request))),
                 request.runs());
-        return answers.inReach(table.name(), answerKey).thenCompose(earlier -> requireUnusedBefore(facts, table, request)
-                .thenCompose(unused -> commandQueue.lookForPlacement(request.placement()
-                        .or(() -> table.in(facts).flatMap(TableIncarnation::primary).map(Storage::placement))))
-                .thenCompose(looked -> answers.unlessRefused(facts, answerKey, earlier, call)
-                        .handle((move, failure) -> failure == null
-                                ? CompletableFuture.completedFuture(move)
-                                : answerFailure(table, request, answerKey, failure))));
+        return answers.inReach(table.name(), answerKey)
+                .thenCompose(earlier -> requireUnusedBefore(facts, table, request)
+                        .thenCompose(unused -> commandQueue.lookForPlacement(request.placement()
+                                .or(() -> table.in(facts)
+                                        .flatMap(TableIncarnation::primary)
+                                        .map(Storage::placement))))
+                        .thenCompose(looked -> answers.unlessRefused(facts, answerKey, earlier, call)
+                                .<Reply>handle((move, failure) -> () -> failure == null
+                                        ? CompletableFuture.completedFuture(move)
+                                        : answerFailure(table, request, answerKey, failure))));
     }
 
     private CompletableFuture<MoveStatus> answerFailure(
@@ -111,8 +118,11 @@ public final class MoveCommands {
         if (!(Async.cause(failure) instanceof RequestRefused refusal) || !KeyedAnswers.isFinal(answerKey, refusal)) {
             return CompletableFuture.failedFuture(failure);
         }
-        return commandQueue.answers().spread(table.name(), answerKey, refusal).thenCompose(facts -> findRepeat(facts, table, request)
-                .thenCompose(same -> statuses.ofMove(facts, same.orElseThrow(() -> refusal))));
+        return commandQueue
+                .answers()
+                .spread(table.name(), answerKey, refusal)
+                .thenCompose(facts -> findRepeat(facts, table, request)
+                        .thenCompose(same -> statuses.ofMove(facts, same.orElseThrow(() -> refusal))));
     }
 
     /** @param runs the groups that a plan has chosen, or none */

@@ -163,7 +163,12 @@ final class StatusReporter {
                 !driven && !purged,
                 driven && !purged && move.isPaused(),
                 move.order().terms().hold() && !move.isHeld(),
-                isUndoable(facts, move, copyLeftBy(facts, move, from).map(id -> new Storage(id, "", 1)).orElse(from)),
+                isUndoable(
+                        facts,
+                        move,
+                        copyLeftBy(facts, move, from)
+                                .map(id -> new Storage(id, "", 1))
+                                .orElse(from)),
                 wayBack(facts, move)
                         .filter(back -> isCancellable(facts, move, back))
                         .isPresent(),
@@ -221,7 +226,8 @@ final class StatusReporter {
      */
     private static Optional<String> copyLeftBy(TableFacts facts, OrderState move, Storage from) {
         List<String> swept = move.confirmations().stream()
-                .filter(it -> (it.step() == Step.MIRRORING || it.step() == Step.COPIED) && !it.primary().isEmpty())
+                .filter(it -> (it.step() == Step.MIRRORING || it.step() == Step.COPIED)
+                        && !it.primary().isEmpty())
                 .map(Fact.Confirmed::primary)
                 .toList();
         boolean isWrong = move.order().targets(from) || (!swept.contains(from.id()) && !isUndoable(facts, move, from));

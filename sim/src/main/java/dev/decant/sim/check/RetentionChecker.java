@@ -97,7 +97,8 @@ final class RetentionChecker {
                 || move.rank().isAbove(dropping.rank())) {
             return;
         }
-        // Every site has seen no higher order, so one that surfaces later has not crossed the way back. It may still name the
+        // Every site has seen no higher order, so one that surfaces later has not crossed the way back. It may still
+        // name the
         // copy as spared, but that does not start the retention anew.
         if (move.from()
                 .filter(old -> dropping.targets(old) && hasGoneBackTo(old, move))

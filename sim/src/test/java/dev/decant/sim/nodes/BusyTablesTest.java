@@ -176,7 +176,8 @@ class BusyTablesTest {
     private void create(Writes where) {
         writes = where;
         world.runFor(ofSeconds(15));
-        ask(role -> role.tables().create(TABLE, new TableRequest("hot", 4, where.separator, 0), Optional.empty(), "test"));
+        ask(role ->
+                role.tables().create(TABLE, new TableRequest("hot", 4, where.separator, 0), Optional.empty(), "test"));
         world.runFor(ofSeconds(5));
         write(DOCUMENTS);
     }

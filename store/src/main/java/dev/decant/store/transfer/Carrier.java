@@ -81,7 +81,9 @@ final class Carrier {
                             ? bench.withSnapshot(snapshot -> new DoubtedFolder(bench).saveAll(snapshot, carry, wanted))
                             : Async.done())
                     .thenCompose(saved -> Safeguard.REPLICA_HANDS_OVER.holds()
-                            ? carryToAll(carry.vouching(true), new CarryPace(bench.ports().loop(), carry, wanted))
+                            ? carryToAll(
+                                    carry.vouching(true),
+                                    new CarryPace(bench.ports().loop(), carry, wanted))
                             : CompletableFuture.completedFuture(Carried.NOTHING))
                     .thenCompose(carried -> run.purge(shard, carried.voucher()).thenApply(purged -> {
                         receipts.remove(shard);
@@ -104,9 +106,7 @@ final class Carrier {
 
     private CompletableFuture<Carried> carryToAll(Carry carry, CarryPace pace) {
         Carried[] total = {Carried.NOTHING};
-        return (carry.forQuorum()
-                        ? bench.coverQuorum(carry.from(), pace.priority(), pace::isWanted)
-                        : Async.done())
+        return (carry.forQuorum() ? bench.coverQuorum(carry.from(), pace.priority(), pace::isWanted) : Async.done())
                 .thenCompose(covered -> Async.forEach(
                         run.shard(carry.from()).state() == ShardState.PURGED ? List.<Shard>of() : carry.keepers(),
                         KEEPERS_AT_ONCE,
@@ -145,8 +145,7 @@ final class Carrier {
                                 .exceptionallyCompose(failure -> bench.marks().ofFilled(receipt.site(), keeper)));
     }
 
-    private CompletableFuture<Carried> carryTo(
-            Shard keeper, List<Answer<Mark>> quorum, Carry carry, CarryPace pace) {
+    private CompletableFuture<Carried> carryTo(Shard keeper, List<Answer<Mark>> quorum, Carry carry, CarryPace pace) {
         Shard from = carry.from();
         Receipt receipt = receiptOf(carry, keeper);
         Lineage least = least(quorum);

@@ -107,7 +107,8 @@ public final class Leftover {
             return run.seal(shard).thenApply(closed -> false);
         }
         if (quorum.stream().allMatch(MarkReader.Mark::isFilled)) {
-            return carrier.carry(carry, new CarryPace(bench.ports().loop(), carry, run::isOpen)).thenApply(outcome -> true);
+            return carrier.carry(carry, new CarryPace(bench.ports().loop(), carry, run::isOpen))
+                    .thenApply(outcome -> true);
         }
         // A whole copy waits until the site has one again, or it is purged. So do the pieces of a fill, whose source
         // may be lost, unless a voter has them too.

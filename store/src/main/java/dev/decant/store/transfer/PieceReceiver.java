@@ -186,7 +186,8 @@ final class PieceReceiver {
      *
      * @return the cut up to which the ranges are mended
      */
-    private CompletableFuture<Key> mendStart(Verify verify, KeySpan rest, List<HashRange> ranges, ScanAllowance allowance) {
+    private CompletableFuture<Key> mendStart(
+            Verify verify, KeySpan rest, List<HashRange> ranges, ScanAllowance allowance) {
         Shard shard = verify.shard();
         Map<Key, Row> own = new LinkedHashMap<>();
         return bench.read(allowance.pace(paceOf(verify)), snapshot -> {

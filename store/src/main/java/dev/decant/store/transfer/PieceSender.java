@@ -71,11 +71,12 @@ final class PieceSender {
                                 && (sent[0].bytes() <= send.bytes() * 3 / 4
                                         || (send.start().isEmpty()
                                                 && !rest[0].from().isFirst())),
-                        () -> sendPiece(send.at(allowance.pace(send.pace())), rest[0], wanted).thenAccept(piece -> {
-                            allowance.spend(piece.size.bytes());
-                            sent[0] = sent[0].then(piece.size);
-                            rest[0] = rest[0].beyond(piece.span.to());
-                        })))
+                        () -> sendPiece(send.at(allowance.pace(send.pace())), rest[0], wanted)
+                                .thenAccept(piece -> {
+                                    allowance.spend(piece.size.bytes());
+                                    sent[0] = sent[0].then(piece.size);
+                                    rest[0] = rest[0].beyond(piece.span.to());
+                                })))
                 .thenApply(ended -> sent[0]);
     }
 

@@ -125,7 +125,8 @@ public final class TransferCalls {
      * @param priority absent if no budget and no hold stands in the way
      * @param bytesPerSecond 0 for no limit
      */
-    public record Pace(@Tag(1) Optional<WorkPriority> priority, @Tag(2) long bytesPerSecond) {
+    public record Pace(
+            @Tag(1) Optional<WorkPriority> priority, @Tag(2) long bytesPerSecond) {
         public static Pace of(WorkPriority priority) {
             return new Pace(Optional.of(priority), 0);
         }

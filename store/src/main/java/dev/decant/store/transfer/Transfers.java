@@ -89,7 +89,10 @@ public final class Transfers implements ShardCopier {
         desk.on(TransferCalls.LOAD, (load, wanted) -> receiver.load(load));
         desk.on(TransferCalls.VERIFY, receiver::verify);
         desk.on(TransferCalls.REOPEN, (open, wanted) -> receiver.reopen(open));
-        desk.onPaced(TransferCalls.CARRY, (carry, caller) -> carrier.carry(carry, new CarryPace(ports.loop(), carry, caller::isWanted, caller::pace)));
+        desk.onPaced(
+                TransferCalls.CARRY,
+                (carry, caller) ->
+                        carrier.carry(carry, new CarryPace(ports.loop(), carry, caller::isWanted, caller::pace)));
         Stream.of(TransferCalls.PURGE, ErasureCalls.PURGE_STRAY)
                 .forEach(call -> desk.on(call, (purge, wanted) -> {
                     salvage.purgeIsOrdered(purge);
