@@ -79,9 +79,13 @@ public final class MoveCommands {
         String answerKey =
                 request.terms().batch().isEmpty() ? TableCommandQueue.digest("move", request.idempotencyKey()) : "";
         return commandQueue
-                .change(table.name(), facts -> findRepeat(facts, table, request).thenCompose(same -> same.isPresent()
-                        ? CompletableFuture.<Reply>completedFuture(() -> describe(facts, same.get(), detailed))
-                        : order(facts, table, request, id, answerKey, by)))
+                .change(
+                        table.name(),
+                        facts -> findRepeat(facts, table, request)
+                                .thenCompose(same -> same.isPresent()
+                                        ? CompletableFuture.<Reply>completedFuture(
+                                                () -> describe(facts, same.get(), detailed))
+                                        : order(facts, table, request, id, answerKey, by)))
                 .thenCompose(Reply::give);
     }
 
