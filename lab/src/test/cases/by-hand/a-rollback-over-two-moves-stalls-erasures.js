@@ -1,6 +1,6 @@
 // An erasure waits only for purges, dead nodes and feeds. No fault is needed.
 // A table moves A -> B -> C, and the FIRST move is rolled back. Documents are deleted. C expires, and a collecting move is ordered before C's purge.
-// The nodes must not save the deleted documents in doubted/, though the table does not descend from B, which filled C.
+// The nodes must not keep a folder aside for the deleted documents, though the table does not descend from B, which filled C.
 // CONTROL=1 leaves out the move to B.
 // cluster: --sites 2 --nodes 1 --servers 1 --movers 1 --shared-ring --node-heap 256 --frugal --delay 200ms
 const {cluster, spawnSync, east, sleep, range, say, must, call, until, table, write, promise, probe} = require('../lib');
@@ -18,9 +18,9 @@ probe('a-rollback-over-two-moves-stalls-erasures', async () => {
     let m;
     await until(35, '', async () => (m = await look(collection)).erased).catch(() => {});
     say(`erased ${m.erased}, waiting for ${m.waitingFor}`);
-    must(m.erased || /doubted/.test(m.waitingFor), 'the erasure is only slow');
+    must(m.erased || /aside/.test(m.waitingFor), 'the erasure is only slow');
     return m.erased;
   }));
-  const files = spawnSync('find', [...cluster().processes.flatMap(p => p.dataDir ?? []), '-type', 'f', '-path', '*/doubted/*'], {encoding: 'utf8'}).stdout.split('\n').length - 1;
-  promise(all.every(Boolean), `${all.filter(it => !it).length} of 4 erasures wait for an operator, with ${files} files of deleted documents in doubted/`);
+  const files = spawnSync('find', [...cluster().processes.flatMap(p => p.dataDir ?? []), '-type', 'f', '-path', '*/aside/*'], {encoding: 'utf8'}).stdout.split('\n').length - 1;
+  promise(all.every(Boolean), `${all.filter(it => !it).length} of 4 erasures wait for an operator, with ${files} files in aside/`);
 });

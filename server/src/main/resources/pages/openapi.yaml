@@ -45,7 +45,7 @@ paths:
       x-role: reader
       parameters:
         - {name: If-None-Match, in: header, description: The ETags that the client has., schema: {type: string}}
-        - {name: atLeast, in: query, description: "Answer only once this site has that write of the key, or one that overrules it. Otherwise `503 not-yet`.", schema: {$ref: "#/components/schemas/Version"}}
+        - {name: atLeast, in: query, description: "Answer only once this site has that write of the key, or one that overrules it. Otherwise `503 not-yet`, or `410 version-forgotten` if waiting is of no use.", schema: {$ref: "#/components/schemas/Version"}}
         - {name: wait, in: query, description: "With `atLeast`: how long to wait for it, at most 30s.", schema: {type: string, default: 1s}}
       responses:
         "304":
@@ -468,7 +468,7 @@ paths:
                 shards: {$ref: "#/components/schemas/Shards"}
                 retain: {$ref: "#/components/schemas/Duration"}
                 hold: {type: boolean, description: Stop at consistent until promoted by hand.}
-                collect: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", description: "Drop the deletion markers that are older than this. Reservations that old then get `410`."}
+                collect: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", description: "Drop the deletion markers that are older than this. Reservations that old then get `410`. The move stays `queued` until the table has no other copy, and each of its replicas has answered or been replaced."}
       responses:
         "202": {$ref: "#/components/responses/Move"}
         4XX: {$ref: "#/components/responses/Problem"}
@@ -1684,6 +1684,7 @@ components:
         - {const: feed-expired, title: "410", description: "The logs no longer reach back to it. Delete it, create it again, and then scan its tables."}
         - {const: token-exists, title: "409", description: A valid token has that name.}
         - {const: too-many-tokens, title: "409", description: "There are 4,096 valid ones already."}
+        - {const: version-forgotten, title: "410", description: "The key is absent, and nothing can tell any more whether the write that `atLeast` names was deleted and collected, or lost with a site or its disks."}
         - {const: reservation-expired, title: "410", description: Nobody remembers any more whether an earlier try took effect.}
         - {const: condition-failed, title: "412", description: The document is not as `If-Match` or `If-None-Match` says.}
         - {const: document-too-large, title: "413", description: It is over 1 MiB.}

@@ -132,29 +132,6 @@ class AssumptionsTest {
     }
 
     @Test
-    void aDeletionFromBeforeARetirementIsReadThoughItIsCollectedAfterIt() {
-        String told = tell("""
-                deploy east,west
-                create hot/1
-                await table
-                put k 1
-                delete k
-                wait 1m
-                cut west
-                retire west
-                wait 1m
-                move cold/1 as collection collect 5s
-                await collection purged
-                get k at-least 1s
-                end
-                """);
-
-        assertThat(told).contains("delete k\n  ok");
-        assumeFalse(told.contains("at-least 1s\n  not yet"), "expected to fail: it looks like a write that was lost");
-        assertThat(told).contains("at-least 1s\n  not found");
-    }
-
-    @Test
     void anErasureCoversAMirrorThatOnlyARetiredSiteKnewOf() {
         String told = tell("""
                 deploy east,west

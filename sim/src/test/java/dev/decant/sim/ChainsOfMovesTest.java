@@ -20,8 +20,8 @@ class ChainsOfMovesTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void plainUseDoubtsNoDocumentAndEndsErased(long seed) {
-        assertThat(new Chain(seed).tell()).doesNotContain(Story.BROKEN).contains("seen doubted-rows-kept\n  no");
+    void plainUseKeepsNoFolderAndEndsErased(long seed) {
+        assertThat(new Chain(seed).tell()).doesNotContain(Story.BROKEN).contains("seen old-folder-kept\n  no");
     }
 
     /** A story that is made up as it goes, since only an order that was taken can be steered. */
@@ -54,8 +54,8 @@ class ChainsOfMovesTest {
             }
             awaitLatest("promoted");
             moves.forEach(it -> play("expire " + it));
-            play("wait 3s\nmove hot/1 as last collect 1s\nawait last promoted\nunwire");
-            play("await last erased\nseen doubted-rows-kept");
+            play("wait 3s\nmove hot/1 as last collect 1s\nwait 10s\nunwire");
+            play("await last erased\nseen old-folder-kept");
             return told;
         }
 
@@ -87,6 +87,12 @@ class ChainsOfMovesTest {
                 play("status " + recent(1));
                 if (told.endsWith("  superseded\n")) {
                     return;
+                }
+                // A collection waits for the purges of all earlier copies.
+                if (!step.equals("queued") && told.endsWith("  queued\n")) {
+                    play("wait 0.3s\nwire * * purge open");
+                    moves.subList(0, moves.size() - 1).forEach(it -> play("expire " + it));
+                    break;
                 }
                 if (step.equals("queued") || !told.endsWith("  created\n")) {
                     break;

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.operations.feeds.Feed;
 import dev.decant.operations.tables.MoveRequest;
@@ -50,9 +49,6 @@ class ErasureBesideFeedTest extends FeedSite {
         world.runFor(ofMinutes(3));
 
         MoveStatus status = world.await(server.ask(role -> role.moves().status("hot", collection.id())));
-        assumeFalse(
-                status.waitingFor().orElse("").contains("feed hot has yet to acknowledge"),
-                "expected to fail: the mover looks one page ahead, and the reader goes on");
         assertThat(status.erased()).isTrue();
     }
 

@@ -3,7 +3,6 @@ package dev.decant.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.plan.MovePlan;
@@ -75,13 +74,14 @@ class MarkerFloorTest {
     }
 
     @Test
-    void anErasureNamesTheEarlierMoveWhoseCopyItWaitsFor() {
+    void aQueuedCollectionNamesTheEarlierMoveWhoseCopyItWaitsFor() {
         MoveRequest retaining = new MoveRequest(
                 Optional.empty(), Optional.of(2), Order.Terms.retaining(Duration.ofDays(1)), Optional.empty());
         String earlier =
                 ask(role -> role.moves().start(TABLE, retaining, "test")).id();
         world.runFor(AGE);
         MoveStatus collection = move(2, Optional.of(AGE));
+        assertThat(collection.state()).isEqualTo("queued");
         assertThat(collection.waitingFor().orElseThrow()).contains("decant move expire t " + earlier);
 
         ask(role -> role.moves().expire("t", earlier));
@@ -117,9 +117,6 @@ class MarkerFloorTest {
         world.runFor(Duration.ofMinutes(3));
 
         MoveStatus ended = ask(role -> role.moves().status("t", collection));
-        assumeFalse(
-                ended.erasure() == MoveStatus.Erasure.NEVER,
-                "expected to fail: nothing carries from an expired copy before the baseline");
         assertThat(keysAfter(ended)).containsExactly(KEPT);
     }
 

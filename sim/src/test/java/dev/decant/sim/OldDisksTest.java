@@ -4,43 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.SafeguardRemover;
-import dev.decant.sim.story.Story;
 import org.junit.jupiter.api.Test;
 
 /** Where nothing in reach can tell what a disk has had. */
 class OldDisksTest {
-    @Test
-    void oneWhoseVouchersAreAllLostSavesNoErasedDocument() {
-        String told = tell("""
-                deploy east,west
-                create hot/1
-                await table
-                move cold/1 as first held retain 1h
-                await first consistent
-                put k 1
-                wait 1s
-                node east-hot3 copy
-                promote first
-                await first promoted
-                delete k
-                expire first
-                await first purged
-                wait 10s
-                move cold/2 as collection collect 5s
-                await collection erased
-                node *-hot* empty
-                node *-hot* recover
-                await nodes
-                node east-hot3 put-back,recover
-                await event stragglers-purged
-                get k
-                seen doubted-rows-kept
-                """);
-
-        assertThat(told).contains("get k\n  not found").doesNotContain(Story.BROKEN);
-        assumeTrue(told.endsWith("  no\n"), "expected to fail: it may be a write's last copy");
-    }
-
     private static final String FOUNDED_ON_TWO_REMOVED = """
                 deploy east,west
                 wire west-s1 * write:holders* refused

@@ -4,7 +4,6 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.tables.MoveRequest;
@@ -76,9 +75,7 @@ class SteadyStatusTest {
         store.world().runFor(ofSeconds(1));
 
         assertThat(statusOf(move).step()).isEqualTo(Step.MIRRORING);
-        assumeTrue(
-                before != Erasure.NEVER || statusOf(move).erasure() == Erasure.NEVER,
-                "expected to fail: once it has mirrored, its place on the list counts");
+        assertThat(List.of(before, statusOf(move).erasure())).containsOnly(Erasure.NEVER);
     }
 
     @Test

@@ -19,7 +19,6 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.LostWrites;
-import dev.decant.protocol.documents.NotYet;
 import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.MetadataRow;
@@ -145,7 +144,8 @@ class DocumentWritesTest {
 
         assertThat(atLeast(KEY, reserved.toString())).isEmpty();
         assertThat(atLeast(other, conditional)).isEmpty();
-        assertThatThrownBy(() -> atLeast(Key.of("lost"), older.toString())).hasRootCauseInstanceOf(NotYet.class);
+        assertThatThrownBy(() -> atLeast(Key.of("lost"), older.toString()))
+                .hasMessageContaining("has collected the deletions");
     }
 
     @Test

@@ -9,38 +9,39 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.ShardState;
 import dev.decant.store.transfer.Barriers;
-import dev.decant.store.transfer.CollectionNotes;
 import dev.decant.store.transfer.ErasureCalls;
-import dev.decant.store.transfer.HeardCopies;
-import dev.decant.store.transfer.MarkReader;
+import dev.decant.store.transfer.TakenBaseline;
+import dev.decant.store.transfer.TransferCalls;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * After lost disks or a retirement, an old write may survive only on a replica that is away. Once the markers are gone, nothing on
- * that replica can tell it from a document that was deleted meanwhile. So before its fill, a site either takes what every one of
- * its replicas has of the table, or leaves a list of the markers for those that are away.
+ * Has a collection wait until each of the table's replicas has answered or been replaced. After lost disks or a retirement, an old write
+ * may survive only on a replica that is away. Once the markers are gone, nothing can tell that write from a document which was
+ * deleted meanwhile, and the replica's folder would have to be kept for an operator.
  */
 final class AbsentReplicas {
-    /** About 35 MB of the catalog. A move with more waits until the nodes answer or are removed. */
-    private static final long MOST_LISTED = 1_000_000;
+    /** What is done with a replica that has answered. */
+    private interface Visit {
+        /** @param unpurged the shards of the table's copies from before the collection that the replica may still have */
+        CompletableFuture<Void> to(Holder holder, LogVector vector, List<Shard> unpurged);
+    }
 
     private final Settings settings;
     private final Barriers barriers;
     private final Copies copies;
     private final Replicas replicas;
     private final StoreClient store;
-
-    /** The targets of the moves that wait, so that they do not count again at each try. */
-    private final Set<String> withTooMany = new HashSet<>();
 
     AbsentReplicas(Settings settings, Copies copies, Barriers barriers) {
         this.settings = settings;
@@ -50,139 +51,142 @@ final class AbsentReplicas {
         this.store = replicas.store();
     }
 
-    /** Every site must have taken its baseline, or a fill could leave out a marker that has come since the list. */
-    CompletableFuture<Void> provideFor(
-            MoveTask task, TableIncarnation incarnation, Erasures.Job job, Optional<Storage> source) {
-        CollectionNotes notes = job.notesIn(store.metadata());
-        CollectionNotes.Note note = new CollectionNotes.Note(job.target(), job.floor(), incarnation.markerFloor(), 0);
-        task.mayWaitFor(() -> Optional.of("the table's replicas to be heard, or its markers to be listed"));
-        return source.map(it -> hearAll(task, incarnation, job, it)
-                        .thenApply(heard -> note)
-                        .exceptionallyCompose(failure -> Async.cause(failure) instanceof Unavailable absence
-                                ? listOnce(task, job, note, it, absence)
-                                : CompletableFuture.failedFuture(failure)))
-                .orElseGet(() -> CompletableFuture.completedFuture(note))
-                .thenCompose(notes::record)
-                .thenRun(() -> withTooMany.remove(job.target()));
+    /** For a collection that is to leave the queue. It asks every site, also one that is being added. */
+    CompletableFuture<Void> requireNone(MoveTask task) {
+        task.mayWaitFor(() -> Optional.of("every replica of the table to answer or be replaced"));
+        return store.sites()
+                .thenCompose(
+                        sites -> visitAll(task, sites, (holder, vector, unpurged) -> requireNoOrphan(task, unpurged)));
     }
 
-    private CompletableFuture<Void> hearAll(
-            MoveTask task, TableIncarnation incarnation, Erasures.Job job, Storage source) {
-        EarlierCopies earlier = new EarlierCopies(
-                copies, job, List.of(source, task.order().target().orElseThrow()));
-        return earlier.forEachGroup(known -> !known.isIn(replicas.site())
-                ? Async.done()
-                : earlier.ownedIn(known)
-                        .thenCompose(found -> found.shards().isEmpty()
-                                ? Async.done()
-                                : earlier.askEveryReplica(
-                                        known,
-                                        holder -> hear(earlier, task, incarnation, holder, found.shards(), source))));
+    /** The table's facts do not show such a copy. {@link GroupTidier} purges it once it sees the queued collection. */
+    private CompletableFuture<Void> requireNoOrphan(MoveTask task, List<Shard> unpurged) {
+        List<String> ordered = task.incarnation().storages(settings.sites()).stream()
+                .map(Storage::id)
+                .toList();
+        return Async.forEach(
+                unpurged.stream()
+                        .map(Shard::storage)
+                        .distinct()
+                        .filter(it -> !ordered.contains(it))
+                        .toList(),
+                1,
+                storage -> copies.owners().orphans().sourceOf(storage).thenAccept(source -> {
+                    if (source.isPresent()) {
+                        throw new Unavailable("it has yet to purge storage " + storage);
+                    }
+                }));
     }
 
-    /** Done once the source's quorum has all that the replica has of these shards. */
-    private CompletableFuture<Void> hear(
-            EarlierCopies earlier,
-            MoveTask task,
-            TableIncarnation incarnation,
-            Holder holder,
-            List<Shard> shards,
-            Storage source) {
-        return earlier.unpurged(holder, shards)
-                .thenCompose(held -> Async.forEach(
-                        held,
-                        Copies.SHARDS_AT_ONCE,
-                        shard -> replicas.marks()
-                                .of(holder, shard)
-                                .thenCompose(mark -> shard.storage().equals(source.id())
-                                        ? replicas.marks()
-                                                .covering(
-                                                        shard,
-                                                        mark.body().vector(),
-                                                        store.limits().callTimeout())
-                                                .thenAccept(covered -> {})
-                                        : (getsMarkers(incarnation, shard) ? Async.done() : requireCaughtUp(holder))
-                                                .thenCompose(caughtUp -> copies.hear(
-                                                        holder,
-                                                        shard,
-                                                        task.table(),
-                                                        source,
-                                                        Copies.sieveOf(task.table(), incarnation)))
-                                                .thenCompose(heard -> requireVoucher(mark.body())))));
+    /**
+     * Once every site has taken its baseline, since a node may have died after the collection left the queue. Each replica must have
+     * the markers, and the source's quorum all that the replica has. A site that is being added takes no step, so the others ask its replicas.
+     */
+    CompletableFuture<Void> exchangeWithAll(MoveTask task, TableIncarnation incarnation, Storage source) {
+        task.mayWaitFor(() -> Optional.of("every replica of the table to have its deletions"));
+        return store.sites()
+                .thenApply(all -> all.stream()
+                        .filter(it ->
+                                it.equals(settings.site()) || !settings.sites().contains(it))
+                        .toList())
+                .thenCompose(sites -> TakenBaseline.read(
+                                store.metadata(), Erasures.Job.of(task).target())
+                        .thenCompose(baselines -> visitAll(
+                                task,
+                                sites,
+                                (holder, vector, unpurged) -> Async.forEach(
+                                        unpurged,
+                                        Copies.SHARDS_AT_ONCE,
+                                        shard -> shard.storage().equals(source.id())
+                                                ? exchange(holder, vector, shard, baselines)
+                                                : carry(task, incarnation, holder, shard, source)))));
     }
 
-    private boolean getsMarkers(TableIncarnation incarnation, Shard shard) {
-        return incarnation.everLive(settings.sites()).stream()
-                .anyMatch(it -> it.id().equals(shard.storage()) && !incarnation.hasExpired(it));
-    }
-
-    /** A document that reached the replica after its hearing would have no voucher, and no marker either. */
-    private CompletableFuture<Void> requireCaughtUp(Holder holder) {
+    private CompletableFuture<Void> exchange(
+            Holder holder, LogVector vector, Shard shard, Map<Shard, TakenBaseline> baselines) {
         Duration timeout = store.limits().callTimeout();
-        return replicas.group(holder.id().group())
-                .thenCompose(group -> Async.map(
-                        settings.sites().stream().filter(group::isIn).toList(),
-                        site -> barriers.vectorOf(group.id(), site)))
-                .thenApply(vectors -> vectors.stream().reduce(LogVector.EMPTY, LogVector::raise))
-                .thenCompose(all -> store.quorums()
+        LogVector baseline = Optional.ofNullable(baselines.get(shard))
+                .map(TakenBaseline::vector)
+                .orElse(LogVector.EMPTY);
+        // A part of the baseline may have been lost with its disks since, and no replica would ever come to have that.
+        return barriers.vectorOf(shard.group(), settings.site())
+                .thenCompose(left -> store.quorums()
                         .patient()
                         .call(
                                 holder,
                                 ReplicaCalls.COVER,
-                                new ReplicaCalls.Cover(all, List.of(), timeout.dividedBy(2)),
+                                new ReplicaCalls.Cover(baseline.lower(left), List.of(), timeout.dividedBy(2)),
                                 timeout))
-                .thenAccept(covered -> {});
+                .thenCompose(covered -> holder.site().equals(settings.site())
+                        ? replicas.marks().covering(shard, vector, timeout).thenAccept(quorum -> {})
+                        : Async.done());
     }
 
-    /** Without that or a list, its purge would take the deleted documents for last copies. */
-    private CompletableFuture<Void> requireVoucher(MarkReader.Mark heard) {
-        return new HeardCopies(store.metadata()).vouchFor(heard).thenAccept(isVouched -> {
-            if (!isVouched) {
+    /** Another copy is left only if its order has surfaced late, or if a mover of 0.6.0 has let the collection begin. */
+    private CompletableFuture<Void> carry(
+            MoveTask task, TableIncarnation incarnation, Holder holder, Shard shard, Storage source) {
+        return holder.site().equals(settings.site())
+                ? copies.carryLate(holder, shard, task.table(), source, Copies.sieveOf(task.table(), incarnation))
+                : Async.done();
+    }
+
+    private CompletableFuture<Void> visitAll(MoveTask task, List<String> sites, Visit visit) {
+        if (!Safeguard.COLLECT_WITH_EVERY_REPLICA.holds()) {
+            return Async.done();
+        }
+        EarlierCopies earlier = new EarlierCopies(
+                copies,
+                Erasures.Job.of(task),
+                Stream.concat(task.incarnation().primary().stream(), task.order().target().stream())
+                        .toList());
+        return earlier.forEachGroup(known -> sites.stream().noneMatch(known::isIn)
+                        ? Async.done()
+                        : earlier.ownedIn(known)
+                                .thenCompose(found -> found.shards().isEmpty()
+                                        ? Async.done()
+                                        : earlier.reread(known)
+                                                .thenCompose(group -> Async.forEach(
+                                                        sites,
+                                                        sites.size(),
+                                                        site -> visitAll(task, earlier, group, site, found, visit)))))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Async.cause(failure) instanceof Unavailable cause
+                                ? new Unavailable(
+                                        "every replica of the table to answer or be replaced (%s)"
+                                                .formatted(cause.getMessage()),
+                                        cause)
+                                : failure));
+    }
+
+    private CompletableFuture<Void> visitAll(
+            MoveTask task, EarlierCopies earlier, Group group, String site, EarlierCopies.Found found, Visit visit) {
+        return earlier.remaining(group.candidatesIn(site))
+                .thenCompose(holders -> Async.map(
+                        holders,
+                        holder -> EarlierCopies.naming(
+                                holder,
+                                store.quorums()
+                                        .patient()
+                                        .call(
+                                                holder,
+                                                ErasureCalls.COPIES,
+                                                new ErasureCalls.AskCopies(task.table()),
+                                                store.limits().callTimeout())
+                                        .thenCompose(held ->
+                                                visit.to(holder, held.body().vector(), unpurged(held.body(), found))))))
+                .thenCompose(visited -> earlier.requireReplacedSilentOrGone(group, site));
+    }
+
+    /** Fails if the replica has missed the purge of a copy, which it makes up for within seconds. */
+    private static List<Shard> unpurged(TransferCalls.Inventory held, EarlierCopies.Found found) {
+        for (TransferCalls.Held it : held.shards()) {
+            if (it.state() != ShardState.PURGED && found.sealed().contains(it.shard())) {
                 throw new Unavailable(
-                        "it has yet to purge storage " + heard.shard().shard().storage());
+                        "it has yet to purge storage " + it.shard().storage());
             }
-        });
-    }
-
-    private CompletableFuture<CollectionNotes.Note> listOnce(
-            MoveTask task, Erasures.Job job, CollectionNotes.Note note, Storage source, Unavailable absence) {
-        return job.notesIn(store.metadata())
-                .read()
-                .thenCompose(all -> !Safeguard.LIST_FOR_THE_ABSENT.holds()
-                                || all.stream().anyMatch(it -> it.target().equals(note.target()) && it.hasList())
-                        ? CompletableFuture.completedFuture(note)
-                        : requireFewMarkers(task, job, source, absence)
-                                .thenCompose(few -> list(
-                                        task,
-                                        note.withList(store.loop().random().nextLong() | 1),
-                                        source)));
-    }
-
-    private CompletableFuture<Void> requireFewMarkers(
-            MoveTask task, Erasures.Job job, Storage source, Unavailable absence) {
-        return (withTooMany.contains(job.target())
-                        ? CompletableFuture.completedFuture(Long.MAX_VALUE)
-                        : SiteErasure.countMarkers(replicas, job, source, task::isWanted))
-                .thenAccept(count -> {
-                    if (count > MOST_LISTED) {
-                        withTooMany.add(job.target());
-                        throw new Unavailable(
-                                "every node that has had the table to answer or be removed, as there are over a million markers to drop (%s)"
-                                        .formatted(absence.getMessage()));
-                    }
-                });
-    }
-
-    private CompletableFuture<CollectionNotes.Note> list(MoveTask task, CollectionNotes.Note note, Storage source) {
-        return Copies.forEachShard(
-                        source,
-                        shard -> replicas.atReader(
-                                shard,
-                                shard.hashCode(),
-                                List.of(),
-                                ErasureCalls.LIST_MARKERS,
-                                new ErasureCalls.ListMarkers(note, shard),
-                                task::isWanted))
-                .thenApply(listed -> note);
+        }
+        return found.shards().stream()
+                .filter(it -> !found.sealed().contains(it))
+                .toList();
     }
 }

@@ -8,7 +8,6 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.store.format.Shard;
-import dev.decant.store.transfer.ReopenedTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record AcceptedLosses(Replicas replicas, Settings settings) {
     private static final MetadataPartition PARTITION = MetadataPartition.everywhere("accepted-losses");
-    private static final MetadataPartition TABLES = ReopenedTables.PARTITION;
+    private static final MetadataPartition TABLES = MetadataPartition.everywhere("reopened-tables");
 
     /** Whether a fill from that copy could take back a write that some site has acknowledged. */
     boolean isNeededFor(TableIncarnation incarnation, Storage copy) {

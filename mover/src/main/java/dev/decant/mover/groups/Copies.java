@@ -255,14 +255,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                         site,
                         shard,
                         holder -> carryLate(
-                                holder,
-                                shard,
-                                table,
-                                keeper,
-                                sieveOf(table, incarnation),
-                                site,
-                                false,
-                                WorkPriority.REPAIR)));
+                                holder, shard, table, keeper, sieveOf(table, incarnation), site, WorkPriority.REPAIR)));
     }
 
     /** The same in this site, but it fails unless a quorum has carried. Clients wait for it, so it goes on in a hold. */
@@ -283,7 +276,6 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                                                         keeper,
                                                         sieveOf(table, incarnation),
                                                         replicas.site(),
-                                                        false,
                                                         WorkPriority.HANDOVER)
                                                 .thenApply(carried -> mark))));
     }
@@ -295,12 +287,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
 
     /** Gives the keeper's quorum all that one replica has of a copy which no client reads. */
     CompletableFuture<Void> carryLate(Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve) {
-        return carryLate(holder, shard, table, keeper, sieve, holder.site(), false, WorkPriority.REPAIR);
-    }
-
-    /** The same before a collection, after which nothing else would show that those rows have been in the table. */
-    CompletableFuture<Void> hear(Holder holder, Shard shard, String table, Storage keeper, Optional<Sieve> sieve) {
-        return carryLate(holder, shard, table, keeper, sieve, holder.site(), true, WorkPriority.REPAIR);
+        return carryLate(holder, shard, table, keeper, sieve, holder.site(), WorkPriority.REPAIR);
     }
 
     private CompletableFuture<Void> carryLate(
@@ -310,11 +297,8 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
             Storage keeper,
             Optional<Sieve> sieve,
             String site,
-            boolean vouches,
             WorkPriority priority) {
-        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, priority, 0)
-                .through(sieve)
-                .vouching(vouches);
+        Carry carry = new Carry(shard, keepersOf(shard, keeper), false, priority, 0).through(sieve);
         return replicas.isGone(keeper)
                 .thenCompose(isGone -> isGone
                         ? CompletableFuture.completedFuture(Outcome.DONE)

@@ -25,14 +25,18 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the groups and nodes that may still have something of the copies from before one collecting move. */
 final class EarlierCopies {
     static final int GROUPS_AT_ONCE = 32;
 
-    /** @param vector covers that of each replica that told of the shards */
-    record Found(List<Shard> shards, LogVector vector) {}
+    /**
+     * @param sealed those of the shards whose purge has begun
+     * @param vector covers that of each replica that told of the shards
+     */
+    record Found(List<Shard> shards, Set<Shard> sealed, LogVector vector) {}
 
     private final Copies copies;
     private final Replicas replicas;
@@ -53,11 +57,29 @@ final class EarlierCopies {
         this.job = job;
     }
 
-    CompletableFuture<Void> requireReplacedGone(Group group) {
-        List<Holder> replaced = group.holders().stream()
-                .filter(it -> it.site().equals(replicas.site()) && group.isSuperseded(it.id()))
+    /** A replaced replica whose node runs is about to hand over all that it has. One whose node is silent may never do so. */
+    CompletableFuture<Void> requireReplacedSilentOrGone(Group group, String site) {
+        return remaining(replacedIn(group, site))
+                .thenCompose(holders -> select(
+                        holders,
+                        holder -> reportOf(holder)
+                                .handle((report, silent) -> silent == null && hasFolder(report, holder))))
+                .thenAccept(left -> {
+                    if (!left.isEmpty()) {
+                        throw new Unavailable("node %s: it has yet to hand over its folder of group %s"
+                                .formatted(left.get(0).node().name(), Group.nameOf(group.id())));
+                    }
+                });
+    }
+
+    private static List<Holder> replacedIn(Group group, String site) {
+        return group.holders().stream()
+                .filter(it -> it.site().equals(site) && group.isSuperseded(it.id()))
                 .toList();
-        return withFolders(group, replaced)
+    }
+
+    CompletableFuture<Void> requireReplacedGone(Group group) {
+        return withFolders(group, replacedIn(group, replicas.site()))
                 .thenCompose(holders -> Async.forEach(
                         holders,
                         Group.FULL_SEATS,
@@ -66,9 +88,12 @@ final class EarlierCopies {
     }
 
     /** Fails if the node has set any folder aside, or its report will not do. */
-    CompletableFuture<Void> requireNoOldFolder(Holder holder, Predicate<NodeCalls.Report> willDo) {
+    private CompletableFuture<Void> requireNoOldFolder(Holder holder, Predicate<NodeCalls.Report> willDo) {
         return naming(holder, reportOf(holder).thenAccept(report -> {
-            if (report.setAside() > 0 || !willDo.test(report)) {
+            if (report.setAside() > 0) {
+                throw new Unavailable("it keeps a folder in aside/, or files in doubted/, for an operator to remove");
+            }
+            if (!willDo.test(report)) {
                 throw new Unavailable("it may still have a folder of group "
                         + Group.nameOf(holder.id().group()));
             }
@@ -161,7 +186,7 @@ final class EarlierCopies {
     }
 
     /** Of this site. It fails if any other folder of the group may be left. */
-    CompletableFuture<Void> askEveryReplica(Group known, Function<Holder, CompletableFuture<Void>> ask) {
+    private CompletableFuture<Void> askEveryReplica(Group known, Function<Holder, CompletableFuture<Void>> ask) {
         return reread(known)
                 .thenCompose(group -> remaining(group.candidatesIn(replicas.site()))
                         .thenCompose(holders -> Async.map(
@@ -173,7 +198,7 @@ final class EarlierCopies {
                         .thenCompose(asked -> requireReplacedGone(group)));
     }
 
-    CompletableFuture<List<Shard>> unpurged(Holder holder, List<Shard> shards) {
+    private CompletableFuture<List<Shard>> unpurged(Holder holder, List<Shard> shards) {
         return store.quorums()
                 .peers()
                 .call(
@@ -212,6 +237,11 @@ final class EarlierCopies {
                             .thenApply(sorted -> new Found(
                                     List.copyOf(own),
                                     quorum.stream()
+                                            .flatMap(it -> it.body().shards().stream())
+                                            .filter(it -> it.state().isSealed() && own.contains(it.shard()))
+                                            .map(TransferCalls.Held::shard)
+                                            .collect(Collectors.toSet()),
+                                    quorum.stream()
                                             .map(it -> it.body().vector())
                                             .reduce(LogVector.EMPTY, LogVector::raise)));
                 });
@@ -248,13 +278,14 @@ final class EarlierCopies {
                         .standingOf(holder.node())
                         .thenCompose(it -> it.stage() == Standing.Stage.DRAINED && group.isSuperseded(holder.id())
                                 ? reportOf(holder)
-                                        .handle((report, silent) -> silent == null && hasFolder(report, holder))
+                                        .handle((report, silent) ->
+                                                silent == null && (hasFolder(report, holder) || report.setAside() > 0))
                                 : CompletableFuture.completedFuture(!it.stage().isRemoved())));
     }
 
     private CompletableFuture<NodeCalls.Report> reportOf(Holder holder) {
         return store.quorums()
-                .peers()
+                .patient()
                 .call(
                         holder.node(),
                         NodeCalls.REPORT,

@@ -7,8 +7,10 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -57,6 +59,14 @@ public final class Erasures {
 
     /** @param target the id of the storage that the move made */
     record Job(String target, String table, int incarnation, long floor) {
+        static Job of(MoveTask collection) {
+            return new Job(
+                    collection.order().target().orElseThrow().id(),
+                    collection.table(),
+                    collection.incarnation().number(),
+                    collection.order().markerFloor());
+        }
+
         TableRef tableRef() {
             return TableRef.of(table, incarnation);
         }
@@ -341,15 +351,15 @@ public final class Erasures {
     }
 
     /**
-     * Before the orders that show it are pruned. The markers of a collection that the table has gone back on can reach later copies,
-     * which its erasure does not cover.
+     * Says of the collections which later orders have undone that they will never be erased, before the orders that show it are pruned.
+     * A status goes by this alone, so no fact that surfaces later can change its answer. The markers of a collection that the table has
+     * gone back on can reach later copies, which its erasure does not cover.
      */
     static CompletableFuture<Void> noteUndone(MetadataStore metadata, String site, TableIncarnation table) {
         return Async.forEach(
                 table.orders().stream()
+                        .filter(it -> it.order().collects() && isUndone(it, table))
                         .map(OrderState::order)
-                        .filter(it -> it.collects()
-                                && it.target().filter(table::hasGoneBackBehind).isPresent())
                         .toList(),
                 1,
                 move -> {
@@ -363,6 +373,13 @@ public final class Erasures {
                                     1,
                                     it -> read.has(it) ? Async.done() : board.record(it, site, move.markerFloor())));
                 });
+    }
+
+    private static boolean isUndone(OrderState collection, TableIncarnation table) {
+        return table.hasGoneBackBehind(collection.order().target().orElseThrow())
+                || (!collection.reached(Step.MIRRORING)
+                        && table.orders().stream()
+                                .anyMatch(it -> it.rank().isAbove(collection.rank()) && it.reached(Step.PROMOTED)));
     }
 
     private CompletableFuture<Void> closeAsUndone(Job job) {

@@ -97,7 +97,9 @@ public final class GroupSteps implements StepWork {
                         settings.withEverySite(
                                         sites -> passBarriers(task, incarnation).thenAccept(passed -> {}))
                                 .thenCompose(passed -> carryAndRecordTerms(task, incarnation));
-                    case PROMOTED -> lost.switches().close(task.table(), incarnation);
+                    case PROMOTED ->
+                        Erasures.noteUndone(ports.metadata(), settings.site(), incarnation)
+                                .thenCompose(noted -> lost.switches().close(task.table(), incarnation));
                     case PURGED -> purge(task, incarnation);
                     default -> Async.done();
                 };
@@ -124,6 +126,11 @@ public final class GroupSteps implements StepWork {
                         ? Async.map(settings.sites(), site -> passBarrier(List.of(copy), site))
                                 .thenCompose(passed -> marked.hasLostMarkers(copy))
                         : CompletableFuture.completedFuture(false));
+    }
+
+    @Override
+    public CompletableFuture<Void> requireEveryReplica(MoveTask task) {
+        return new AbsentReplicas(settings, copies, barriers).requireNone(task);
     }
 
     @Override

@@ -401,11 +401,14 @@ public final class GroupTidier {
                                 .orElseGet(() -> attendToOldCopy(holder, held, table, incarnation, keeper.get())));
     }
 
-    /** No step will ever seal it, so it stays due. It goes with its source, as its order may surface until then. */
+    /** No step will ever seal it, so it stays due. It goes with its source, as its order may surface until then. But a
+     * collection waits for it, as it would keep the documents that the table has deleted. */
     private CompletableFuture<Boolean> attendToOrphan(
             Holder holder, Held held, String table, TableIncarnation incarnation, Storage keeper, String source) {
         Optional<Sieve> sieve = Copies.sieveOf(table, incarnation);
         return isPurged(incarnation, source)
+                        || held.state().isSealed()
+                        || incarnation.belowQueuedCollection().isPresent()
                 ? purge(holder, held, Optional.of(keeper), sieve)
                 : copies.carryLate(holder, held.shard(), table, keeper, sieve).thenApply(carried -> false);
     }

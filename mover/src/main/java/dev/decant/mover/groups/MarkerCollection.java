@@ -39,7 +39,8 @@ import java.util.stream.Stream;
  * <ol>
  *   <li>Each site takes a <em>baseline</em> of the source, which a quorum of every site covers before any begins its fill. So every
  *       fill, every step's carry and every read that reaches the target has met the markers within it.
- *   <li>The older copies that can be live again are given those markers.
+ *   <li>Every replica of the source has those markers too: see {@link AbsentReplicas}.
+ *   <li>The older copies that can be live again are given them. The queue lets no collection begin beside one, but its order may surface later.
  *   <li>The rounds that read their keys before that are finished, or a later one would inherit their rows.
  * </ol>
  *
@@ -80,7 +81,7 @@ final class MarkerCollection {
         Order order = task.order();
         CollectionBoard board = new CollectionBoard(
                 ports.metadata(), order.target().orElseThrow().id());
-        Erasures.Job job = new Erasures.Job(board.target(), task.table(), incarnation.number(), order.markerFloor());
+        Erasures.Job job = Erasures.Job.of(task);
         return usable(incarnation)
                 .thenCompose(usable -> {
                     // Every site must speak of the same storage. A fill from any other keeps its markers.
@@ -91,8 +92,7 @@ final class MarkerCollection {
                                             task,
                                             incarnation,
                                             source.stream().toList(),
-                                            carryAhead(task, incarnation, usable, source)
-                                                    .thenCompose(carried -> takeBaseline(task, board, source)))
+                                            takeBaseline(task, board, source))
                                     : Async.done())
                             .thenCompose(taken -> Erasures.list(ports.metadata(), job))
                             .thenCompose(listed -> awaitOtherSites(task, board))
@@ -104,8 +104,14 @@ final class MarkerCollection {
                                             task,
                                             incarnation,
                                             source.stream().toList(),
-                                            absent.provideFor(task, incarnation, job, source)
-                                                    .thenCompose(heard -> spread(task, source))))
+                                            source.map(it -> absent.exchangeWithAll(task, incarnation, it))
+                                                    .orElseGet(Async::done)
+                                                    .thenCompose(exchanged -> job.notesIn(ports.metadata())
+                                                            .record(
+                                                                    job.target(),
+                                                                    job.floor(),
+                                                                    incarnation.markerFloor()))
+                                                    .thenCompose(noted -> spread(task, source))))
                             .thenCompose(noted -> board.record(Stage.FILLING, settings.site(), order.markerFloor()))
                             .thenCompose(recorded -> board.settle())
                             .thenCompose(settled -> Async.forEach(
@@ -161,21 +167,6 @@ final class MarkerCollection {
             return board.shortOf(Stage.BASELINE, List.of(settings.site()));
         }
         return board.has(Stage.FILLING) ? List.of() : board.shortOf(Stage.BASELINE, settings.sites());
-    }
-
-    /**
-     * The source may log a marker again when it meets an older copy's document. If only the hearing brought that, the marker would lie
-     * beyond the baseline and be kept. Nothing else rests on this, so it may fail.
-     */
-    private CompletableFuture<Void> carryAhead(
-            MoveTask task, TableIncarnation incarnation, List<Storage> usable, Optional<Storage> source) {
-        return Async.forEach(
-                usable.stream()
-                        .filter(it -> source.isPresent() && !it.equals(source.get()))
-                        .toList(),
-                1,
-                older -> Async.bestEffort(copies.carryFromOldCopy(
-                        task.table(), incarnation, older, source.orElseThrow(), settings.site())));
     }
 
     /** The look comes after the taking. A mover may have stalled, and a fill have read a document that this baseline has deleted. */

@@ -56,13 +56,11 @@ final class SiteErasure {
                         storage -> replicas.isHere(storage)
                                 .thenCompose(isHere -> !isHere
                                         ? Async.done()
-                                        : countMarkers(replicas, job, storage, wanted)
-                                                .thenAccept(found -> count[0] += found)))
+                                        : countMarkers(storage).thenAccept(found -> count[0] += found)))
                 .thenApply(counted -> count[0]);
     }
 
-    static CompletableFuture<Long> countMarkers(
-            Replicas replicas, Erasures.Job job, Storage storage, BooleanSupplier wanted) {
+    private CompletableFuture<Long> countMarkers(Storage storage) {
         long[] count = {0};
         return Copies.forEachShard(
                         storage,

@@ -25,8 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * A <em>stray</em> is a shard with rows that no site can place. An erasure may neither pass it over nor destroy it. So its documents
- * go to {@code doubted/}, where the erasure waits for an operator.
+ * A <em>stray</em> is a shard with rows that no site can place. An erasure may neither pass it over nor destroy it. So each of its
+ * replicas keeps its folder in {@code aside/}, where the erasure waits for an operator.
  */
 record StrayCopies(Ports ports, Settings settings, Catalog catalog, Copies copies) {
     /** Fails if any of them may be the table's, and sees to it that a later try will not. */
@@ -74,9 +74,9 @@ record StrayCopies(Ports ports, Settings settings, Catalog catalog, Copies copie
                                 .atEachAnswering(settings.site(), shard, holder -> purge(holder, shard, wanted)));
     }
 
-    /** The replica first saves all of its documents in {@code doubted/}. */
+    /** The replica first keeps its folder aside, if it has any document of the shard. */
     CompletableFuture<Outcome> purge(Holder holder, Shard shard, BooleanSupplier wanted) {
-        Carry carry = new Carry(shard, List.of(), false, WorkPriority.COMPACTION, 0).vouching(true);
+        Carry carry = new Carry(shard, List.of(), false, WorkPriority.COMPACTION, 0).ofAStray();
         return copies.replicas().errands().run(holder, ErasureCalls.PURGE_STRAY, carry, wanted);
     }
 

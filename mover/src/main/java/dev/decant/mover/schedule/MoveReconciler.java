@@ -17,6 +17,7 @@ import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.NextAction;
 import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.move.ViewChangeAnnouncer;
+import dev.decant.protocol.move.WaitingCollection;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
@@ -85,9 +86,10 @@ public final class MoveReconciler {
                         job.retentions().interrupt();
                     }
                 });
-        return loaded.thenCompose(facts -> {
+        return loaded.thenCompose(all -> {
+            TableFacts facts = all.withoutWaitingCollection(settings.sites());
             countRoom(facts, admission);
-            List<MoveTask> planned = plan(job, facts);
+            List<MoveTask> planned = plan(job, facts, all);
             job.age().see(planned.isEmpty() ? null : planned.get(0), loop.nanos());
             List<MoveTask> tasks = planned.stream()
                     .filter(task -> !aside.contains(task.order().rank()))
@@ -155,6 +157,9 @@ public final class MoveReconciler {
         if (task.action() instanceof NextAction.Prune) {
             return prune(task).thenAccept(facts -> {});
         }
+        if (task.action() instanceof NextAction.GiveWay) {
+            return steps.replace(task, task.incarnation(), "a collection has superseded it");
+        }
         if (task.action() instanceof NextAction.RecoverDeletion) {
             return lostDeletions.recover(task.table(), task.incarnation().number());
         }
@@ -198,7 +203,11 @@ public final class MoveReconciler {
                 .thenCompose(admitted -> {
                     job.setBusy(admitted);
                     if (admitted) {
-                        return work(job, task, owned, placements.pass(task, () -> begin(task)));
+                        // A collection may fail to begin for days.
+                        return work(job, task, owned, placements.pass(task, () -> begin(task, admission)))
+                                .thenCompose(rest -> othersPress && task.order().collects() && !rest.equals(AT_ONCE)
+                                        ? act(job, task.facts(), others, owned)
+                                        : CompletableFuture.completedFuture(rest));
                     }
                     if (othersPress) {
                         return act(job, task.facts(), others, owned);
@@ -209,18 +218,30 @@ public final class MoveReconciler {
                 .exceptionallyCompose(failure -> work(job, task, owned, CompletableFuture.failedFuture(failure)));
     }
 
-    private CompletableFuture<Void> begin(MoveTask task) {
-        return batches.admits(task.table(), task.order())
+    /** A collection may wait for a dead node for days, so it gives its room to the next move meanwhile. */
+    private CompletableFuture<Void> begin(MoveTask task, AdmissionQueue admission) {
+        return steps.mayBegin(task)
+                .whenComplete((may, failure) -> {
+                    if (failure != null) {
+                        admission.leave(task.table());
+                    }
+                })
+                .thenCompose(may ->
+                        may ? batches.admits(task.table(), task.order()) : CompletableFuture.completedFuture(false))
                 .thenCompose(admitted -> admitted ? steps.reach(task, Step.CREATED) : Async.done());
     }
 
     /** What each incarnation of the table needs, the most pressing first. */
-    private List<MoveTask> plan(TableJob job, TableFacts facts) {
+    private List<MoveTask> plan(TableJob job, TableFacts facts, TableFacts all) {
         MoveStateMachine machine = MoveStateMachine.of(settings);
         Set<OrderRank> over = job.retentions().count(facts);
         return Stream.concat(
                         facts.driven().stream()
-                                .map(it -> new MoveTask(facts, it, machine.next(it, circumstancesOf(it.top(), over)))),
+                                .map(it -> new MoveTask(
+                                        facts,
+                                        it,
+                                        WaitingCollection.amend(
+                                                machine.next(it, circumstancesOf(it.top(), over)), it, all, machine))),
                         facts.lackingDeletion().stream()
                                 .map(it -> new MoveTask(facts, it, new NextAction.RecoverDeletion())))
                 .filter(task -> !(task.action() instanceof NextAction.Finished))

@@ -111,7 +111,9 @@ public final class StepWatchdog {
             if (!owned.getAsBoolean()) {
                 task.abandon();
             } else if ((!turn.isDone() && job.takeWakeUp()) || thorough) {
-                Async.detach(catalog.load(task.table()).thenAccept(this::reconsider));
+                Async.detach(catalog.load(task.table())
+                        .thenAccept(
+                                facts -> reconsider(facts.forWorkOn(task.order().rank()))));
             }
         }
 

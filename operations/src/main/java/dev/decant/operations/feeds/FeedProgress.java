@@ -105,12 +105,33 @@ public final class FeedProgress implements Erasures.FeedPositions {
             return CompletableFuture.completedFuture(at.vector().covers(GIVEN_UP));
         }
         return logs.exists(at.group())
-                .thenCompose(exists -> exists
-                        ? logs.entries(
+                .thenCompose(
+                        exists -> exists ? meetsAGap(at, scope) : departures.anyBeyond(at.group(), scope, at.vector()));
+    }
+
+    /** Whether a reader's next call would. Like that call, it goes on past other tables' entries until it has a page of the feed's own. */
+    private CompletableFuture<Boolean> meetsAGap(FeedPosition at, String scope) {
+        var walk = new Object() {
+            LogVector reached = at.vector();
+            int wanted = ENTRIES_AHEAD;
+            boolean hasMore = true;
+            boolean isTooLate;
+        };
+        return Async.repeatWhile(
+                        () -> walk.hasMore && walk.wanted > 0,
+                        () -> logs.entries(
                                         at.group(),
                                         at.seat(),
-                                        new LogCalls.AskEntries(at.vector(), scope, ENTRIES_AHEAD))
-                                .thenApply(page -> page.body().isTooLate())
-                        : departures.anyBeyond(at.group(), scope, at.vector()));
+                                        new LogCalls.AskEntries(walk.reached, scope, walk.wanted))
+                                .thenAccept(page -> {
+                                    walk.reached =
+                                            walk.reached.raise(page.body().reached());
+                                    walk.wanted -= page.body().series().stream()
+                                            .mapToInt(it -> it.heads().size())
+                                            .sum();
+                                    walk.hasMore = page.body().hasMore();
+                                    walk.isTooLate = page.body().isTooLate();
+                                }))
+                .thenApply(walked -> walk.isTooLate);
     }
 }

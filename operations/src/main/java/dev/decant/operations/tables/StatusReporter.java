@@ -82,7 +82,7 @@ final class StatusReporter {
         OrderState move = facts.asShown(order, settings.sites());
         boolean active = facts.isLatest(move.rank(), settings.sites()) && !move.isPurgedIn(purging(move));
         CompletableFuture<List<String>> noted = active
-                ? notes.about(move).exceptionally(failure -> List.of())
+                ? notes.about(workedOn(facts, move)).exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
         CompletableFuture<Prefill> copying = move.step() == Step.CREATED
                 ? checkpoints.prefillOf(move.order().moveId()).exceptionally(failure -> Prefill.NONE)
@@ -92,46 +92,52 @@ final class StatusReporter {
                 .thenCompose(status -> withErasure(facts, status));
     }
 
+    /** The move itself, or the order that movers go on with while it waits to collect. */
+    private OrderState workedOn(TableFacts facts, OrderState move) {
+        return facts.withoutWaitingCollection(settings.sites())
+                .incarnationOf(move.rank())
+                .map(TableIncarnation::top)
+                .filter(top -> move.rank().isAbove(top.rank()))
+                .orElse(move);
+    }
+
     private CompletableFuture<MoveStatus> withErasure(TableFacts facts, MoveStatus move) {
         if (!move.order().collects() || (!move.superseded() && !move.step().isAtLeast(Step.PROMOTED))) {
             return CompletableFuture.completedFuture(move);
         }
-        boolean hasGoneBack = facts.incarnationOf(move.order().rank())
-                .filter(it -> it.hasGoneBackBehind(move.to()))
-                .isPresent();
-        boolean hasMirrored = move.step().isAtLeast(Step.MIRRORING);
-        if (!hasMirrored
-                && facts.orders().anyMatch(it -> it.rank().isAbove(move.order().rank()) && it.reached(Step.PROMOTED))) {
-            return CompletableFuture.completedFuture(move.with(move.waitingFor(), MoveStatus.Erasure.NEVER));
-        }
-        // Before the board, as an erasure that ends leaves the list last. Until it has mirrored, a site may yet list
-        // it.
-        return (move.superseded() && hasMirrored
-                        ? Erasures.isListed(ports, move.to().id())
-                        : CompletableFuture.completedFuture(true))
+        // Earlier releases wrote no verdict for a move that was superseded before its fill, and nobody does for one
+        // that surfaces
+        // when the later orders are over. The list is read before the board, as an erasure that ends leaves the list
+        // last.
+        boolean isPruned =
+                facts.orders().noneMatch(it -> it.rank().equals(move.order().rank()));
+        return (isPruned ? Erasures.isListed(ports, move.to().id()) : CompletableFuture.completedFuture(true))
                 .thenCompose(isListed -> new CollectionBoard(
                                 ports.metadata(), move.to().id())
                         .read()
                         .thenApply(board -> move.with(
                                 (move.step() == Step.PURGED || board.isErasing())
-                                                && !hasGoneBack
                                                 && !board.has(CollectionBoard.Stage.UNDONE)
                                         ? earlierRetention(facts, move).or(() -> board.obstacle(settings.sites()))
                                         : move.waitingFor(),
                                 board.has(CollectionBoard.Stage.ERASED)
                                         ? MoveStatus.Erasure.DONE
-                                        : hasGoneBack || !isListed || board.hasEnded()
+                                        : !isListed || board.hasEnded()
                                                 ? MoveStatus.Erasure.NEVER
                                                 : MoveStatus.Erasure.PENDING)));
     }
 
     private Optional<String> earlierRetention(TableFacts facts, MoveStatus move) {
-        return facts.incarnationOf(move.order().rank()).stream()
-                .flatMap(it -> it.stillRetained(settings.sites()).stream())
-                .filter(it -> move.order().rank().isAboveMakerOf(it.storage()))
+        return facts.incarnationOf(move.order().rank())
+                .flatMap(it -> earlierRetention(facts.table(), it, move.order()));
+    }
+
+    private Optional<String> earlierRetention(String table, TableIncarnation incarnation, Order collection) {
+        return incarnation.stillRetained(settings.sites()).stream()
+                .filter(it -> collection.rank().isAboveMakerOf(it.storage()))
                 .findFirst()
                 .map(it -> "the retention of the earlier copy %s to end, or `decant move expire %s %s`"
-                        .formatted(it.storage(), facts.table(), it.by().moveId()));
+                        .formatted(it.storage(), table, it.by().moveId()));
     }
 
     /** A storage's id names the order that made it, and that order is filed in every site before any prunes it. */
@@ -173,7 +179,8 @@ final class StatusReporter {
                         .filter(back -> isCancellable(facts, move, back))
                         .isPresent(),
                 driven && !purged
-                        ? waitingFor(facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
+                        ? waitingFor(
+                                facts.table(), facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
                 MoveProgress.of(
                         move, passes, settings.sitesOf(move.order().target().orElseThrow())),
@@ -274,7 +281,8 @@ final class StatusReporter {
         return movedSince && move.order().kind() == Order.Kind.CANCEL;
     }
 
-    private Optional<String> waitingFor(TableIncarnation incarnation, OrderState move, List<String> obstacles) {
+    private Optional<String> waitingFor(
+            String table, TableIncarnation incarnation, OrderState move, List<String> obstacles) {
         OrderState top = incarnation.top();
         MoveStateMachine machine = MoveStateMachine.of(settings);
         long now = ports.loop().wallMicros();
@@ -293,6 +301,12 @@ final class StatusReporter {
         }
         if (action instanceof NextAction.AwaitClocks clocks) {
             return Optional.of("the old copy's retention to end by the clocks of " + String.join(", ", clocks.sites()));
+        }
+        List<Storage> others = incarnation.copiesBeforeCollecting(settings.sites());
+        if (!others.isEmpty()) {
+            return earlierRetention(table, incarnation, top.order())
+                    .or(() -> Optional.of("the table's other copy %s to be purged%s"
+                            .formatted(others.get(0), obstacles.isEmpty() ? "" : ": " + String.join("; ", obstacles))));
         }
         if (top.step() == Step.QUEUED && obstacles.isEmpty()) {
             return Optional.of("its turn among the moves to placement "

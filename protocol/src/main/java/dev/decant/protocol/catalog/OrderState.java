@@ -31,6 +31,12 @@ public record OrderState(Order order, Step step, List<Fact> facts) {
         return new OrderState(order, expiry.step, merged);
     }
 
+    OrderState unpaused() {
+        List<Fact> resumed = new ArrayList<>(facts);
+        resumed.addAll(pauses().resumeByHand());
+        return new OrderState(order, step, resumed);
+    }
+
     public OrderRank rank() {
         return order.rank();
     }

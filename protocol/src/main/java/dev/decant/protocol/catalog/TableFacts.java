@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -86,6 +87,28 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
                 .filter(incarnation -> incarnation.isDeleted()
                         || incarnation.number() == incarnations.get(0).number())
                 .toList();
+    }
+
+    /** What movers plan by: without a queued collection that has to wait until the table's other copies are purged. */
+    public TableFacts withoutWaitingCollection(List<String> sites) {
+        return withoutQueuedCollection(
+                it -> !it.top().isPaused() && !it.copiesBeforeCollecting(sites).isEmpty());
+    }
+
+    /** What the work on that order goes by: a collection that is still queued above it does not stop it. */
+    public TableFacts forWorkOn(OrderRank rank) {
+        return withoutQueuedCollection(
+                it -> it.number() == rank.incarnation() && it.top().rank().isAbove(rank));
+    }
+
+    private TableFacts withoutQueuedCollection(Predicate<TableIncarnation> standsAside) {
+        return new TableFacts(
+                table,
+                incarnations.stream()
+                        .map(it -> standsAside.test(it)
+                                ? it.belowQueuedCollection().orElse(it)
+                                : it)
+                        .toList());
     }
 
     /** The earlier incarnations whose deletion is not known here. It is on its way, or was lost with its site. */

@@ -28,6 +28,9 @@ public sealed interface NextAction {
     /** The order is finished but for copies that are retained: file and prune the older ones that those do not need. */
     record Prune() implements Work {}
 
+    /** A queued collection has superseded this move, and waits for the purge of its target: order the table to stay where it is. */
+    record GiveWay() implements Work {}
+
     /** An earlier incarnation has ended, but this site lacks its deletion: fetch that, or else write one. */
     record RecoverDeletion() implements Work {}
 

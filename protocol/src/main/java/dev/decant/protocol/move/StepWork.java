@@ -15,6 +15,9 @@ public interface StepWork {
     /** After the work of each step before the promotion: whether the target has lost deletion markers that the primary has collected, and so cannot give back. */
     CompletableFuture<Boolean> hasLostMarkers(MoveTask task, TableIncarnation incarnation);
 
+    /** Before a collection begins. Fails unless each replica of the table, in every site, has just answered or has been replaced. */
+    CompletableFuture<Void> requireEveryReplica(MoveTask task);
+
     /** Fails unless the target has just answered in every site. */
     CompletableFuture<Void> answeredLately(Storage target);
 

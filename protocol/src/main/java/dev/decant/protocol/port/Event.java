@@ -32,7 +32,8 @@ public enum Event {
     REPLICA_SET_ASIDE,
     REMAINS_CARRIED,
     REMAINS_KEPT,
-    DOUBTED_ROWS_KEPT,
+    /** A folder from before a collection has documents that the table lacks, and stays in {@code aside/}. */
+    OLD_FOLDER_KEPT,
     SUCCESSOR_NAMED,
     /** An operator's word admits it before it has joined. The subject is its replica. */
     SUCCESSOR_VOUCHED_FOR,

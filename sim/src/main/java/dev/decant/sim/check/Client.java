@@ -126,6 +126,7 @@ public final class Client {
                 table,
                 invariantChecker.history(table).start(server.site()),
                 "get " + key.text() + " at least " + version);
+        get.reserved = Optional.of(version);
         return get.send(
                 role -> role.documents()
                         .getAtLeast(TableRef.named(table), key, DocumentVersion.of(version), wait, () -> true),

@@ -98,16 +98,6 @@ public final class ErasureChecker {
         }
     }
 
-    /** Whether a later copy's erasure has ended without the node, and taken its list of markers along. */
-    boolean hasEndedWithout(SimulatedNode node, Shard shard) {
-        String table = checker.ownerOf(shard).table();
-        return isRemoved(node)
-                && checker.owners().stream()
-                        .filter(it -> it.table().equals(table))
-                        .map(it -> it.storage().id())
-                        .anyMatch(it -> ended.contains(it) && it.compareTo(shard.storage()) > 0);
-    }
-
     boolean isLostSinceCollecting(String table, Key key, Version write) {
         return checker.excuses()
                 .lossesOf(table, key, write)
@@ -120,34 +110,42 @@ public final class ErasureChecker {
 
     private void expectErased(Order order) {
         Storage target = order.target().orElseThrow();
-        Owner owner = checker.ownerOf(target);
         Map<Folder, Integer> before = replacements.getOrDefault(target.id(), Map.of());
         members()
                 .filter(it -> !Group.isCatalog(it.id().group())
                         && !world.backend().isFenced(it.node().site()))
                 .filter(it -> it.folder().replacements() == before.getOrDefault(it.folder(), 0))
-                .forEach(member -> member.folder().image().shards().stream()
-                        .map(ShardRecord::shard)
-                        .filter(it -> checker.ownerOf(it).table().equals(owner.table())
-                                && checker.ownerOf(it).incarnation() == owner.incarnation())
-                        .forEach(shard -> {
-                            List<?> left = tracesIn(
-                                    member.folder().image(),
-                                    shard,
-                                    shard.storage().compareTo(target.id()) < 0,
-                                    order.markerFloor(),
-                                    entry -> isLastDeletion(owner, entry, order.markerFloor()));
-                            if (!left.isEmpty() && !isRemoved(member.node())) {
-                                throw new Violation(
-                                        "erased",
-                                        "move %s of %s is erased, but %s has %s in storage %s",
-                                        order.moveId(),
-                                        owner.table(),
-                                        member,
-                                        left,
-                                        shard.storage());
-                            }
-                        }));
+                .forEach(member -> Stream.concat(
+                                Stream.of(member.folder().image()),
+                                member.node().drive().remainsOf(member.id()))
+                        .forEach(disk -> expectErased(order, member, disk)));
+    }
+
+    private void expectErased(Order order, Member member, DiskImage disk) {
+        Storage target = order.target().orElseThrow();
+        Owner owner = checker.ownerOf(target);
+        disk.shards().stream()
+                .map(ShardRecord::shard)
+                .filter(it -> checker.ownerOf(it).table().equals(owner.table())
+                        && checker.ownerOf(it).incarnation() == owner.incarnation())
+                .forEach(shard -> {
+                    List<?> left = tracesIn(
+                            disk,
+                            shard,
+                            shard.storage().compareTo(target.id()) < 0,
+                            order.markerFloor(),
+                            entry -> isLastDeletion(owner, entry, order.markerFloor()));
+                    if (!left.isEmpty() && !isRemoved(member.node())) {
+                        throw new Violation(
+                                "erased",
+                                "move %s of %s is erased, but %s has %s in storage %s",
+                                order.moveId(),
+                                owner.table(),
+                                member,
+                                left,
+                                shard.storage());
+                    }
+                });
     }
 
     /** Of a key that is to be gone from the later copies' logs too. */

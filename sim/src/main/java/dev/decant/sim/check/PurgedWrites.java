@@ -8,21 +8,17 @@ import dev.decant.sim.World;
 import dev.decant.sim.check.InvariantChecker.Owner;
 import dev.decant.sim.nodes.DiskImage;
 import dev.decant.sim.nodes.Member;
-import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.Trios;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
-import dev.decant.store.format.Voucher;
-import dev.decant.store.replica.ReplicaSnapshot;
+import dev.decant.store.format.ShardState;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.TreeSet;
 
 /**
  * Checks that no purge takes an acknowledged write that any disk of a remaining site held, also if its own site was
@@ -33,21 +29,11 @@ final class PurgedWrites implements Trios.Listener {
     /** The acknowledged writes that one replica of a site had in a storage when its purge began. */
     record Held(int site, Owner owner, int mark, Map<Key, Version> writes, List<Member> holders) {}
 
-    /** A replica has purged a shard of that disk, after so many losses of its folder. */
-    private record Purge(Member member, int replacements, Shard shard, DiskImage before, DiskImage after) {}
-
-    private record Doubted(String table, int incarnation, String key, String document) {}
-
-    private record Saved(SimulatedNode node, Shard shard, Key key, Version write) {}
-
     private final InvariantChecker checker;
     private final World world;
     private final List<Held> held = new ArrayList<>();
-    private final List<Purge> purges = new ArrayList<>();
-    private final Set<Doubted> doubted = new HashSet<>();
-
-    /** With the number of purges before the first such file. */
-    private final Map<Saved, Integer> saved = new HashMap<>();
+    /** The folders that nodes have left to an operator. */
+    private final List<DiskImage> kept = new ArrayList<>();
 
     PurgedWrites(InvariantChecker checker, World world) {
         this.checker = checker;
@@ -67,109 +53,84 @@ final class PurgedWrites implements Trios.Listener {
     }
 
     @Override
-    public void erased(Member member, Shard shard, DiskImage before) {
-        purges.add(new Purge(
-                member,
-                member.folder().replacements(),
-                shard,
-                before,
-                member.folder().image()));
+    public void kept(DiskImage readable) {
+        kept.add(readable);
     }
 
+    /**
+     * A kept folder holds up erasures until an operator comes, so a collection must leave no replica in that need. Only a folder that
+     * it could not ask may be kept: one that had been replaced, or that has a document from a disk which was put back. Any other needs
+     * a document that the table has lost to a fault, or whose write has failed.
+     */
     @Override
-    public void doubted(SimulatedNode node, String name, String content) {
-        String[] lines = content.split("\n", -1);
-        world.check(() -> expectCause(
-                node,
-                checker.owners().stream()
-                        .filter(it -> name.startsWith(it.storage().id()))
-                        .findAny()
-                        .orElseThrow(),
-                lines[0],
-                lines[1]));
-    }
-
-    /** A document that the table has had, and has lost to no fault, was deleted. */
-    private void expectCause(SimulatedNode node, Owner owner, String savedKey, String document) {
-        String table = owner.table();
-        doubted.add(new Doubted(table, owner.incarnation(), savedKey, document));
-        checker.history(table).ifAcknowledged(document, (key, write) -> {
-            if (!key.text().equals(savedKey)) {
-                return;
+    public void keepsOwn(Member member) {
+        if (world.nodes().trios().of(member).isSuperseded(member)
+                || checker.erasures().isRemoved(member.node())
+                || world.backend().isFenced(member.node().site())) {
+            return;
+        }
+        DiskImage disk = member.folder().image();
+        Set<String> needless = new TreeSet<>();
+        for (ShardRecord record : disk.shards()) {
+            Shard shard = record.shard();
+            if (record.state() != ShardState.SEALED) {
+                continue;
             }
-            Shard shard = Shard.of(owner.storage(), key.hash());
-            saved.putIfAbsent(new Saved(node, shard, key, write), purges.size());
-            if (!mayBePassedOver(table, key, write)
-                    && !world.backend().isFenced(node.site())
-                    && !cannotTell(node, shard, key, write)) {
+            for (Row row : documentsThatTheTableLacks(member, shard)) {
+                if (!wasDeleted(shard, row) || wasPutBack(shard, row)) {
+                    return;
+                }
+                needless.add(checker.ownerOf(shard).table() + "/" + row.key().text());
+            }
+        }
+        world.check(() -> {
+            if (!needless.isEmpty()) {
                 throw new Violation(
-                        "erased",
-                        "%s has saved %s/%s at %s from %s in doubted/, though no fault took it",
-                        node,
-                        table,
-                        key.text(),
-                        write,
-                        owner.storage());
+                        "erased", "%s keeps its folder aside for %s, which no fault took", member, needless);
             }
         });
     }
 
-    /** No collection hears a disk while it is lost, and no erasure waits for a removed node. Then only another's purge can tell. */
-    private boolean cannotTell(SimulatedNode node, Shard shard, Key key, Version write) {
-        List<Member> replicas = world.nodes().trios().all().stream()
+    private List<Row> documentsThatTheTableLacks(Member member, Shard shard) {
+        Owner owner = checker.ownerOf(shard);
+        List<Storage> others = checker.owners().stream()
+                .filter(it -> it.table().equals(owner.table()) && it.incarnation() == owner.incarnation())
+                .map(Owner::storage)
+                .filter(it -> it.id().compareTo(shard.storage()) > 0)
+                .toList();
+        DiskImage disk = member.folder().image();
+        return disk.rows(shard, shard.range()).stream()
+                .filter(it -> it.isWritten() && !it.head().deleted())
+                .filter(row -> others.stream()
+                        .allMatch(it ->
+                                versionIn(member.node().site(), it, row.key()).isEmpty()))
+                .flatMap(row -> disk.wholeRow(shard, row.key()).stream())
+                .toList();
+    }
+
+    /** A document that the table has had, and has lost to no fault, was deleted. */
+    private boolean wasDeleted(Shard shard, Row row) {
+        String table = checker.ownerOf(shard).table();
+        return checker.history(table)
+                        .sitesThatAcknowledged(row.version())
+                        .findAny()
+                        .isPresent()
+                && !mayBePassedOver(table, row.key(), row.version());
+    }
+
+    /** A replica that has lost its seal takes the row from another's old disk. */
+    private boolean wasPutBack(Shard shard, Row row) {
+        return world.nodes().trios().all().stream()
                 .filter(it -> it.group() == shard.group())
                 .flatMap(it -> it.members().stream())
-                .toList();
-        List<Member> own =
-                replicas.stream().filter(it -> it.node().equals(node)).toList();
-        // A replica that has lost its seal takes the row from another's old disk.
-        boolean isFromOldDisk = own.stream().anyMatch(it -> it.folder().replacements() > 0)
-                && replicas.stream().anyMatch(it -> it.folder().wasPutBackWith(shard, key, write));
-        return (isFromOldDisk || checker.erasures().hasEndedWithout(node, shard))
-                && purgesBeforeAnyInDoubt(shard, key, write)
-                        .noneMatch(it -> it.before
-                                        .wholeRow(shard, key)
-                                        .filter(row -> row.version().compareTo(write) >= 0)
-                                        .isPresent()
-                                && replicas.stream().anyMatch(witness -> remembers(witness, it))
-                                && own.stream().allMatch(saver -> hadEntries(it, saver, key)));
+                .anyMatch(it -> it.folder().wasPutBackWith(shard, row.key(), row.version()));
     }
 
-    /** A replica that has itself saved the row cannot vouch for it, and later purges may rest on its voucher. */
-    private Stream<Purge> purgesBeforeAnyInDoubt(Shard shard, Key key, Version write) {
-        return IntStream.range(0, purges.size())
-                .filter(number -> purges.get(number).shard.equals(shard))
-                .takeWhile(number -> number
-                        < saved.getOrDefault(
-                                new Saved(purges.get(number).member.node(), shard, key, write), Integer.MAX_VALUE))
-                .mapToObj(purges::get);
-    }
-
-    /** A join copies the voucher. */
-    private boolean remembers(Member member, Purge purge) {
-        Optional<Voucher> kept = voucherOn(member.folder().image(), purge.shard);
-        return ((member.equals(purge.member) && member.folder().replacements() == purge.replacements)
-                        || (kept.isPresent() && kept.equals(voucherOn(purge.after, purge.shard))))
-                && !member.node().isOut()
-                && !world.nodes().trios().of(member).isSuperseded(member)
-                && !world.backend().isFenced(member.node().site());
-    }
-
-    private static Optional<Voucher> voucherOn(DiskImage disk, Shard shard) {
-        return disk.shards().stream()
-                .filter(it -> it.shard().equals(shard))
-                .findAny()
-                .flatMap(ShardRecord::voucher);
-    }
-
-    private static boolean hadEntries(Purge purge, Member saver, Key key) {
-        long group = purge.shard.group();
-        try (ReplicaSnapshot theirs = ReplicaSnapshot.of(group, purge.before);
-                ReplicaSnapshot own = ReplicaSnapshot.of(group, saver.folder().image())) {
-            return own.loggedBeyond(purge.shard, theirs.vector(), Integer.MAX_VALUE)
-                    .filter(it -> !it.keys().contains(key))
-                    .isPresent();
-        }
+    private boolean isInAKeptFolder(Owner owner, Key key, Version write) {
+        Shard shard = Shard.of(owner.storage(), key.hash());
+        return kept.stream()
+                .flatMap(it -> it.row(shard, key).stream())
+                .anyMatch(it -> it.version().equals(write));
     }
 
     void expectIn(Map<String, Optional<Storage>> primaries, List<String> sites) {
@@ -198,7 +159,7 @@ final class PurgedWrites implements Trios.Listener {
     }
 
     /**
-     * Whether the write is where it should be, or its site has lost it since. One that a collection has passed over must be saved for an
+     * Whether the write is where it should be, or its site has lost it since. One that a collection has passed over must be in a folder that was kept for an
      * operator. That is enough only if the disk that has it has been lost too, or its node removed, or if the write was lost once more since the table began to collect.
      */
     boolean isKept(Held by, Optional<Version> found, Key key, Version write) {
@@ -210,9 +171,7 @@ final class PurgedWrites implements Trios.Listener {
                         .anyMatch(it -> it.number() >= by.mark && it.site() == by.site && it.took(key, write))
                 || (found.isEmpty()
                         && mayBePassedOver(table, key, write)
-                        && history.documentOf(write)
-                                .map(it -> doubted.contains(new Doubted(table, by.owner.incarnation(), key.text(), it)))
-                                .orElse(true)
+                        && (history.documentOf(write).isEmpty() || isInAKeptFolder(by.owner, key, write))
                         && (checker.erasures().isLostSinceCollecting(table, key, write)
                                 || by.holders.stream()
                                         .anyMatch(it -> it.folder().replacements() > 0

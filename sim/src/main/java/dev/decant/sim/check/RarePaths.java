@@ -17,7 +17,7 @@ public final class RarePaths {
             Event.REPLICAS_DIFFERED,
             Event.MARKERS_KEPT,
             Event.LEVEL_RAISED,
-            Event.DOUBTED_ROWS_KEPT,
+            Event.OLD_FOLDER_KEPT,
             Event.FILE_BUILT_AGAIN);
 
     private RarePaths() {}

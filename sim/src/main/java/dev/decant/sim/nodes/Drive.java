@@ -1,6 +1,6 @@
 package dev.decant.sim.nodes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.sim.store.Backend;
@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -42,7 +43,11 @@ public final class Drive {
             return () -> {};
         }
 
-        default void doubted(Drive drive, String name, String content) {}
+        /** The node is about to keep this open folder aside, as it is now. */
+        default void keepsOwn(Folder folder) {}
+
+        /** The node has left a folder in {@code aside/} to an operator. */
+        default void kept(DiskImage readable) {}
 
         /** A fault is about to take something that was synced. */
         default void losing(Folder folder) {}
@@ -177,13 +182,28 @@ public final class Drive {
     }
 
     /** As an operator does with the folders and documents that the node has said it keeps. */
-    void removeKept() {
+    public void removeKept() {
         doubted.clear();
         aside.stream().filter(it -> it.isKept).toList().forEach(this::remove);
     }
 
-    int doubtedFiles() {
-        return doubted.size();
+    /** Those that wait for an operator. */
+    int keptFolders() {
+        return (int) aside.stream().filter(it -> it.isKept).count();
+    }
+
+    /** As release 0.6.0 did with a document of that storage. */
+    public void saveInDoubted(String storage) {
+        doubted.add(storage + "-0");
+    }
+
+    /** A node asks this only about a folder that it keeps for an operator. */
+    private boolean isGone(Aside folder) {
+        if (!folder.isKept) {
+            folder.isKept = true;
+            watcher.kept(folder.wreck.shown());
+        }
+        return !aside.contains(folder);
     }
 
     private void remove(Aside folder) {
@@ -195,6 +215,11 @@ public final class Drive {
     /** What can be read of the folders in {@code aside/}. */
     public Stream<DiskImage> remains() {
         return aside.stream().map(it -> it.wreck.shown());
+    }
+
+    /** The same for one replica. */
+    public Stream<DiskImage> remainsOf(ReplicaId replica) {
+        return aside.stream().filter(it -> it.replica.equals(replica)).map(it -> it.wreck.shown());
     }
 
     /** Gives an action that puts back what the machine's memory says of its folders now. */
@@ -307,8 +332,7 @@ public final class Drive {
 
                         @Override
                         public boolean isGone() {
-                            found.isKept = true;
-                            return !aside.contains(found);
+                            return Drive.this.isGone(found);
                         }
 
                         @Override
@@ -363,14 +387,22 @@ public final class Drive {
         }
 
         @Override
-        public CompletableFuture<Void> keepDoubted(String name, byte[] content) {
-            return soon().thenRun(() -> {
-                if (isFull) {
-                    throw new DiskFailure(DiskFailure.Kind.PASSING, "the disk is full", null);
-                }
-                doubted.add(name);
-                watcher.doubted(Drive.this, name, new String(content, UTF_8));
-            });
+        public CompletableFuture<BooleanSupplier> keepAside(ReplicaId replica) {
+            if (isFull) {
+                return CompletableFuture.failedFuture(new Unavailable("a folder in aside/: the disk is full"));
+            }
+            Folder folder = requireNonNull(folders.get(replica));
+            watcher.keepsOwn(folder);
+            Aside kept = new Aside(replica, folder.readable(), watcher.setAside(folder, folder.image()));
+            kept.isSpare = false;
+            aside.add(kept);
+            watcher.kept(folder.image());
+            return soon().thenApply(ready -> () -> isGone(kept));
+        }
+
+        @Override
+        public Load load() {
+            return new Load(0, 0, aside.size() + Math.min(1, doubted.size()));
         }
 
         @Override

@@ -106,6 +106,20 @@ public final class StoreOperator {
                 .forEach(node -> node.machine().accept(node.node()::goOn));
     }
 
+    /** Repairs each dead node that the text names, if it still holds a seat. */
+    public void repairTheDeadIn(String text) {
+        for (Trio trio : store.trios().all()) {
+            for (Member member : List.copyOf(trio.members())) {
+                SimulatedNode node = member.node();
+                if (node.isDead()
+                        && !trio.isSuperseded(member)
+                        && text.contains("node " + node.self().name())) {
+                    node.revive();
+                }
+            }
+        }
+    }
+
     private boolean hasNeedlessStall(int site) {
         return store.trios().all().stream()
                 .anyMatch(it -> it.site() == site

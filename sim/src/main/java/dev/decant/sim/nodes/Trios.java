@@ -46,8 +46,11 @@ public final class Trios implements Drive.Watcher {
             return () -> {};
         }
 
-        /** A node has saved this file in {@code doubted/}. */
-        default void doubted(SimulatedNode node, String name, String content) {}
+        /** It is about to keep its open folder aside, as it is now. */
+        default void keepsOwn(Member member) {}
+
+        /** A node has left a folder in {@code aside/} to an operator. */
+        default void kept(DiskImage readable) {}
 
         /** Told of each broken trio, at each loss of a site, or of a disk of its group. */
         default void isBeyondTheLimit(Trio trio) {}
@@ -211,8 +214,13 @@ public final class Trios implements Drive.Watcher {
     }
 
     @Override
-    public void doubted(Drive drive, String name, String content) {
-        listeners.forEach(it -> it.doubted(store.node(drive.toString()), name, content));
+    public void keepsOwn(Folder folder) {
+        listeners.forEach(it -> it.keepsOwn(requireNonNull(members.get(folder))));
+    }
+
+    @Override
+    public void kept(DiskImage readable) {
+        listeners.forEach(it -> it.kept(readable));
     }
 
     @Override

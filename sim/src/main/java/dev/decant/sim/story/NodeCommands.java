@@ -15,10 +15,6 @@ import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.store.Backend;
 import dev.decant.store.format.Holder;
-import dev.decant.store.format.Shard;
-import dev.decant.store.format.Tagged;
-import dev.decant.store.format.Voucher;
-import dev.decant.store.transfer.TakenBaseline;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -58,8 +54,7 @@ final class NodeCommands {
             case "put-back" -> rejoin(List.copyOf(copies.keySet()), this::putBack);
             case "forget-facts" -> loseCatalog(stage.site(words.after("in")));
             case "forget-collections" -> forgetCollections();
-            case "age-hearings" ->
-                stage.world().backend().storages().forEach(it -> Shard.allOf(it).forEach(this::ageHearings));
+            case "remove-kept" -> store.nodes().forEach(it -> it.drive().removeKept());
             case "surface" -> {
                 store.surface(words.word(1));
                 stage.world().runFor(ofMillis(500));
@@ -87,6 +82,11 @@ final class NodeCommands {
                 case "go-on" -> node.machine().accept(node.node()::goOn);
                 case "copy" -> copy(node);
                 case "put-back" -> putBack(node);
+                case "doubt" ->
+                    stage.world()
+                            .backend()
+                            .storages()
+                            .forEach(it -> node.drive().saveInDoubted(it.id()));
                 case "crowd" -> node.drive().setCrowded(true);
                 case "fill" -> node.drive().leaveOnlyTheReserve();
                 case "brim" -> node.drive().spendMostOfTheReserve();
@@ -150,22 +150,6 @@ final class NodeCommands {
         List<MetadataRow> all = stage.world().await(catalog.read(notes, "", 100));
         String last = all.get(all.size() - 1).key();
         stage.world().await(catalog.erase(notes, all.get(0).key(), last + "0", Long.MAX_VALUE / 2));
-    }
-
-    /** As if release 0.6.0 had heard the shard's replicas, which noted only their vectors. */
-    private void ageHearings(Shard shard) {
-        MetadataStore catalog = store.operator().clientIn(0).metadata();
-        MetadataPartition vouchers = MetadataPartition.inGroup(
-                "vouchers", shard.storage() + "/" + shard.range().from());
-        for (MetadataRow row : stage.world().await(catalog.read(vouchers, "", 100))) {
-            TakenBaseline heard = new TakenBaseline(
-                    shard, Tagged.decode(Voucher.class, row.value()).upTo(), List.of());
-            stage.world().await(catalog.erase(vouchers, row.key(), row.key(), 2));
-            stage.world()
-                    .await(catalog.write(
-                            MetadataPartition.inGroup("heard", shard.storage()),
-                            List.of(new MetadataRow(row.key(), 1, Tagged.encode(heard)))));
-        }
     }
 
     private void loseCatalog(int site) {

@@ -11,7 +11,10 @@ import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.TableRequest;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.NotYet;
 import dev.decant.protocol.documents.PrefixQuery;
@@ -57,6 +60,7 @@ final class Requests {
             "hold",
             "hold-site",
             "status",
+            "why",
             "repair",
             "reopen",
             "export",
@@ -124,6 +128,11 @@ final class Requests {
             case "repair" -> stage.client().repair(server).thenApply(done -> "done");
             case "reopen" -> server.ask(role -> role.reopen(StoryWorld.TABLE)).thenApply(String::valueOf);
             case "status" -> status(server, words.word(1)).thenApply(Requests::describe);
+            case "why" ->
+                status(server, words.word(1))
+                        .thenApply(it -> it.waitingFor().orElse("").contains(words.word(2))
+                                ? "yes"
+                                : "no: " + it.waitingFor().orElse("nothing"));
             default -> server.ask(role -> operate(words, role));
         };
     }
@@ -210,7 +219,8 @@ final class Requests {
                         words.option("collect").map(StoryCommand::duration));
                 MoveRequest request = new MoveRequest(
                         Optional.of(placementIn(words)), Optional.of(shardsIn(words)), terms, words.option("key"));
-                yield named(words, role.moves().start(tableIn(words), request, BY));
+                CompletableFuture<MoveStatus> ordered = role.moves().start(tableIn(words), request, BY);
+                yield named(words, words.has("unqueued") ? ordered.thenCompose(this::beginAtOnce) : ordered);
             }
             case "cancel" ->
                 named(
@@ -221,6 +231,17 @@ final class Requests {
             case "expire" -> ok(role.moves().expire(TABLE, requireNonNull(moveIds.get(words.word(1)))));
             default -> ok(role.moves().pause(TABLE, requireNonNull(moveIds.get(words.word(1)))));
         };
+    }
+
+    /** As a mover of 0.6.0 did, which let a collection begin beside other copies and dead nodes. */
+    private CompletableFuture<MoveStatus> beginAtOnce(MoveStatus move) {
+        return stage.world()
+                .nodes()
+                .operator()
+                .clientIn(0)
+                .metadata()
+                .write(Catalog.partitionOf(TABLE), List.of(new Fact.Reached(move.order(), Step.CREATED).toRow()))
+                .thenApply(written -> move);
     }
 
     private CompletableFuture<String> named(StoryCommand words, CompletableFuture<MoveStatus> order) {

@@ -14,6 +14,7 @@ import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.LevelHold;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -79,6 +80,7 @@ public final class Story {
             case "await" -> await(words);
             case "join" -> answer(background.remove());
             case "seen" -> say(timesSeen(words.word(1)) > 0 ? "yes" : "no");
+            case "kept" -> say(keepers());
             case "waits" -> say(waitOf(words.word(1)));
             case "rise" -> rise();
             case "end" -> end();
@@ -190,6 +192,15 @@ public final class Story {
                 .filter(it -> !it.isEmpty())
                 .findFirst()
                 .orElse("for nothing");
+    }
+
+    /** The nodes that have a folder in {@code aside/}. */
+    private String keepers() {
+        List<String> names = world.nodes().nodes().stream()
+                .filter(it -> it.drive().remains().findAny().isPresent())
+                .map(it -> it.self().name())
+                .toList();
+        return names.isEmpty() ? "nowhere" : String.join(" ", names);
     }
 
     private long timesSeen(String path) {

@@ -61,25 +61,25 @@ class StrayCopiesTest {
     }
 
     @Test
-    void oneWithRowsIsSavedForTheOperator() {
+    void oneWithRowsIsKeptForTheOperator() {
         ask(stray, ReplicaCalls.WRITE, new ReplicaCalls.Write(stray, List.of(ROW), true));
 
-        expectSavedAndThenErased(stray);
+        expectKeptAndThenErased(stray);
     }
 
     @Test
-    void rowsThatNameNoTableAreSavedForTheOperator() {
-        expectSavedAndThenErased(nameless(mirror));
+    void rowsThatNameNoTableAreKeptForTheOperator() {
+        expectKeptAndThenErased(nameless(mirror));
     }
 
     @Test
-    void aReplicaThatWasAwaySavesThemTooAndGivesThemToNoTable() {
+    void aReplicaThatWasAwayKeepsThemTooAndGivesThemToNoTable() {
         Shard shard = nameless(mirror);
         store.node("east-cold3").kill();
         MoveStatus first = collect();
         store.node("east-cold3").recover();
 
-        expectSavedAndThenErased(shard);
+        expectKeptAndThenErased(shard);
         assertThat(statusOf(first).erased()).isTrue();
     }
 
@@ -105,7 +105,7 @@ class StrayCopiesTest {
         ask(shard, TransferCalls.OPEN, new TransferCalls.Open(shard, "other"));
 
         assertThat(collect().erased()).isTrue();
-        assertThat(drives()).allMatch(it -> hasRows(it, shard) && it.doubtedFiles() == 0);
+        assertThat(drives()).allMatch(it -> hasRows(it, shard) && it.keptFolders() == 0);
     }
 
     @Test
@@ -146,12 +146,12 @@ class StrayCopiesTest {
         return shard;
     }
 
-    private void expectSavedAndThenErased(Shard shard) {
+    private void expectKeptAndThenErased(Shard shard) {
         MoveStatus move = collect();
 
         assertThat(move.erasure()).isEqualTo(MoveStatus.Erasure.PENDING);
-        assertThat(move.waitingFor().orElseThrow()).contains("doubted/");
-        assertThat(drives()).allMatch(it -> it.doubtedFiles() == 1);
+        assertThat(move.waitingFor().orElseThrow()).contains("aside/");
+        assertThat(drives()).allMatch(it -> it.keptFolders() == 1);
 
         drives().forEach(Drive::removeKept);
         store.world().runFor(ofMinutes(1));

@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
@@ -137,6 +139,21 @@ final class Database {
             throw fail(Failures.of(e));
         } finally {
             users.decrementAndGet();
+        }
+    }
+
+    /** Makes a database of all that it has now, from hard links to its files. A failure of that is none of this database. */
+    void linkInto(Path copy) throws IOException {
+        Optional<RocksDBException> failure = use(open -> {
+            try (Checkpoint checkpoint = Checkpoint.create(open)) {
+                checkpoint.createCheckpoint(copy.toString());
+                return Optional.empty();
+            } catch (RocksDBException e) {
+                return Optional.of(e);
+            }
+        });
+        if (failure.isPresent()) {
+            throw new IOException(failure.get().getMessage(), failure.get());
         }
     }
 

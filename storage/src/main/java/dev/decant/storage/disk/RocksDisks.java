@@ -22,13 +22,14 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 
 /**
  * A node's data folder. It has the files {@code identity}, {@code note} and {@code note.spare}, a folder for each replica in {@code replicas/},
- * and in {@code aside/} those that were found damaged.
+ * and in {@code aside/} those that were found damaged, or are from before a collection.
  */
 public final class RocksDisks implements Disks, AutoCloseable {
     /** @param memoryBytes for the blocks and the write buffers of all replicas together */
@@ -220,7 +221,10 @@ public final class RocksDisks implements Disks, AutoCloseable {
     private Path moveInto(String name, ReplicaId replica) throws IOException {
         requireClosed(replica);
         proofs.drop(replica, folder);
-        Path from = folderOf(replica);
+        return moveInto(name, replica, folderOf(replica));
+    }
+
+    private Path moveInto(String name, ReplicaId replica, Path from) throws IOException {
         Path into = folder.resolve(name);
         Path to = Stream.iterate(1, number -> number + 1)
                 .map(number -> into.resolve(replica + "." + number))
@@ -279,13 +283,24 @@ public final class RocksDisks implements Disks, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> keepDoubted(String name, byte[] content) {
-        return inTurn(DOUBTED, () -> {
-                    Folders.create(folder.resolve(DOUBTED));
-                    Folders.replace(folder.resolve(DOUBTED).resolve(name), content);
-                    return true;
+    public CompletableFuture<BooleanSupplier> keepAside(ReplicaId replica) {
+        // In the replica's turn, so that its next run cannot look into aside/ too early to find the folder.
+        return this.<BooleanSupplier>inTurn(replica, () -> {
+                    RocksDisk disk = open.get(replica);
+                    if (disk == null) {
+                        throw Failures.passing("replica " + replica + " is closed");
+                    }
+                    // It is made where the next start would delete it, so that a kill leaves no part of it in aside/.
+                    Path made = folder.resolve(DELETED).resolve(replica + ".kept");
+                    Folders.create(folder.resolve(DELETED));
+                    Folders.deleteAll(made);
+                    disk.database().linkInto(made);
+                    Files.copy(folderOf(replica).resolve(Identity.FILE), made.resolve(Identity.FILE));
+                    Path kept = moveInto(ASIDE, replica, made);
+                    upkeep.countSetAside();
+                    return () -> Files.notExists(kept);
                 })
-                .thenAccept(kept -> {});
+                .exceptionally(RocksDisks::forNow);
     }
 
     @Override

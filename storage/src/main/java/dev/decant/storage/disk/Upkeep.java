@@ -75,6 +75,7 @@ final class Upkeep implements AutoCloseable {
     private long countedRows;
     private long countedAt = System.nanoTime();
     private volatile Disks.Load load = Disks.Load.NONE;
+    private volatile int setAside;
 
     /** @param disks a view of those that are open */
     Upkeep(
@@ -133,7 +134,8 @@ final class Upkeep implements AutoCloseable {
     }
 
     Disks.Load load() {
-        return load;
+        Disks.Load last = load;
+        return new Disks.Load(last.rowsPerSecond(), last.compacting(), setAside);
     }
 
     void measureLoad() {
@@ -141,8 +143,13 @@ final class Upkeep implements AutoCloseable {
         long nanos = System.nanoTime() - countedAt;
         countedRows += rows;
         countedAt += nanos;
-        int waiting = namesIn(RocksDisks.ASIDE) + Math.min(1, namesIn(RocksDisks.DOUBTED));
-        load = new Disks.Load(Math.round(rows * 1e9 / nanos), busyDisks(), waiting);
+        load = new Disks.Load(Math.round(rows * 1e9 / nanos), busyDisks(), 0);
+        countSetAside();
+    }
+
+    /** Also at once when a folder has been kept, since an erasure goes by this count once its replica has left the node. */
+    synchronized void countSetAside() {
+        setAside = namesIn(RocksDisks.ASIDE) + Math.min(1, namesIn(RocksDisks.DOUBTED));
     }
 
     private int namesIn(String folder) {

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -212,6 +214,25 @@ class RemainsTest {
         await(setAside().delete());
         assertThat(await(machine.disks.remainsOf(CLUSTER, REPLICA))).isEmpty();
         assertThat(Folders.names(machine.data.resolve("aside"))).isEmpty();
+    }
+
+    @Test
+    void aFolderThatIsKeptWhileItIsOpenHasItsRowsThoughTheReplicaErasesThem() throws IOException {
+        Disk disk = machine.open();
+        BooleanSupplier isGone = await(machine.disks.keepAside(REPLICA));
+        assertThat(machine.disks.load().setAside()).isEqualTo(1);
+        await(disk.write(new DiskBatch().deleteRange(Disk.Column.ROWS, Rows.FIRST, Rows.LAST)));
+        CompletableFuture<Void> erased = disk.erase(List.of(new Disk.Range(Disk.Column.ROWS, Rows.FIRST, Rows.LAST)));
+        machine.disks.startUpkeep();
+        await(erased);
+
+        Remains kept = await(machine.disks.remainsOf(CLUSTER, REPLICA)).get(0);
+        assertThat(rowsOf(kept)).isEqualTo(written);
+        assertThat(kept.leftOut()).isEqualTo(Remains.LeftOut.NOTHING);
+        assertThat(kept.isSpare()).isFalse();
+        assertThat(isGone.getAsBoolean()).isFalse();
+        Folders.deleteAll(machine.data.resolve("aside"));
+        assertThat(isGone.getAsBoolean()).isTrue();
     }
 
     @Test

@@ -105,10 +105,10 @@ class RocksDisksTest {
     }
 
     @Test
-    void aDoubtedDocumentOutlivesARestart() {
-        await(machine.disks.keepDoubted("one", Rows.bytes("text")));
-        assertThat(await(machine.disks.doubted())).containsExactly("one");
+    void aDocumentThatAnEarlierReleaseSavedInDoubtedStays() throws IOException {
+        Files.writeString(Files.createDirectory(machine.data.resolve("doubted")).resolve("one"), "text");
         machine.restart(true);
+        assertThat(await(machine.disks.doubted())).containsExactly("one");
         assertThat(machine.data.resolve("doubted/one")).hasContent("text");
     }
 

@@ -91,14 +91,6 @@ public record Lineage(@Tag(1) List<Part> parts) {
                 .noneMatch(part -> of(part.storage, part.range()).isEmpty());
     }
 
-    /** Says nothing of any storage but the one that was made last. */
-    public Lineage latest() {
-        return parts.isEmpty()
-                ? this
-                : new Lineage(List.copyOf(
-                        parts.subList(firstPartOf(parts.get(parts.size() - 1).storage), parts.size())));
-    }
-
     /** Says nothing of other hashes. */
     public Lineage within(HashRange range) {
         return new Lineage(parts.stream()

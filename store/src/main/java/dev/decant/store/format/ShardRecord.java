@@ -4,14 +4,13 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What a replica keeps about a shard, beside its rows and synced with them.
+ * What a replica keeps about a shard, beside its rows and synced with them. Tag 68 was used until 0.6.0, and is skipped.
  *
  * @param table whose copy it is. Empty while only streams have told of it. The storage's id tells the order that made it
  * @param trimmed the last positions of this shard's entries that the log has dropped
  * @param erasedUpTo 0, or for a purged shard, the timestamp up to which the log takes none of its entries
  * @param wipedUpTo the same, once the files have been rewritten. For ballots, any number that grows with each erasure
  * @param sealedAt for a shard that was filled and is sealed, the replica's vector just before
- * @param voucher for a purged shard, what its last carry left
  * @param told what came with its first rows, if it was not filled then
  */
 public record ShardRecord(
@@ -23,10 +22,10 @@ public record ShardRecord(
         @Tag(64) long erasedUpTo,
         @Tag(65) long wipedUpTo,
         @Tag(67) Optional<LogVector> sealedAt,
-        @Tag(68) Optional<Voucher> voucher,
+
         @Tag(75) Optional<Provenance> told) {
     public ShardRecord(Shard shard, ShardState state, String table, Lineage lineage, LogVector trimmed) {
-        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
+        this(shard, state, table, lineage, trimmed, 0, 0, Optional.empty(), Optional.empty());
     }
 
     public static ShardRecord unknown(Shard shard) {
@@ -44,13 +43,12 @@ public record ShardRecord(
                 Math.max(erased, erasedUpTo),
                 Math.max(wiped, wipedUpTo),
                 sealedAt,
-                voucher,
                 told);
     }
 
     public ShardRecord with(Provenance known) {
         return new ShardRecord(
-                shard, state, table, lineage, trimmed, erasedUpTo, wipedUpTo, sealedAt, voucher, Optional.of(known));
+                shard, state, table, lineage, trimmed, erasedUpTo, wipedUpTo, sealedAt, Optional.of(known));
     }
 
     /** Empty if it has only had rows from releases before 0.7.0, and no fill. */
@@ -68,11 +66,6 @@ public record ShardRecord(
         return state == ShardState.FILLED
                 ? vector
                 : sealedAt.filter(it -> state == ShardState.SEALED).orElse(LogVector.EMPTY);
-    }
-
-    /** The same for its logged rows alone, which an unfilled shard takes too. */
-    public LogVector loggedUpTo(LogVector vector) {
-        return state.isSealed() ? rowsUpTo(vector) : vector;
     }
 
     /** All that the shard has on a replica with this vector. It means nothing once the shard is sealed. */

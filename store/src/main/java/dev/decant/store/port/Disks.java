@@ -4,6 +4,7 @@ import dev.decant.store.format.ReplicaId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A node's data folder: one {@link Disk} for each replica, and one small note. Its calls fail with {@link DiskFailure}. */
@@ -15,7 +16,7 @@ public interface Disks {
      *
      * @param rowsPerSecond those that were read or written by their keys
      * @param compacting the replicas that have a flush, a compaction or reclaiming under way or due
-     * @param setAside the folders that wait for an operator
+     * @param setAside the folders that wait for an operator. It counts one of {@link #keepAside} at once
      */
     record Load(long rowsPerSecond, long compacting, long setAside) {
         public static final Load NONE = new Load(0, 0, 0);
@@ -54,10 +55,13 @@ public interface Disks {
     /** A loss of power may leave an earlier one, or none. */
     CompletableFuture<Void> keepWitnessed(byte[] heard);
 
-    /** Writes a file that only an operator reads or deletes. Done once it is synced. */
-    CompletableFuture<Void> keepDoubted(String name, byte[] content);
+    /**
+     * Leaves the open folder, with all that it has synced, among those that were set aside, and never as a spare one. The replica goes on. The two share their
+     * files, so it takes no room at first. The result says whether an operator has taken it away, and blocks. It fails only with {@code Unavailable}.
+     */
+    CompletableFuture<BooleanSupplier> keepAside(ReplicaId replica);
 
-    /** The names of those that an operator has not deleted yet. */
+    /** The names of the files in which releases up to 0.6.0 have saved single documents, and that no operator has deleted yet. */
     CompletableFuture<List<String>> doubted();
 
     /** As of a few seconds ago. */

@@ -14,7 +14,6 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Term;
-import dev.decant.store.format.Voucher;
 import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.replica.PendingRows.Place;
@@ -159,14 +158,13 @@ final class Commit {
                 old,
                 ShardState.FILLED,
                 table.isEmpty() ? old.table() : table,
-                old.lineage().raise(lineage),
-                Optional.empty());
+                old.lineage().raise(lineage));
     }
 
     void seal(Shard shard) {
         ShardRecord old = shard(shard);
         if (!old.state().isSealed()) {
-            change(old, ShardState.SEALED, old.table(), old.lineage(), Optional.empty());
+            change(old, ShardState.SEALED, old.table(), old.lineage());
             seals.add(shard);
         }
     }
@@ -178,19 +176,19 @@ final class Commit {
     }
 
     /** The shard's entries stay until they are trimmed: a feed may have yet to read them. */
-    void purge(Shard shard, Optional<Voucher> voucher) {
+    void purge(Shard shard) {
         ShardRecord old = shard(shard);
         if (!state.shard(shard).state().isSealed()) {
             throw new Unavailable("its shard of storage " + shard.storage() + " is not sealed");
         }
         if (old.state() != ShardState.PURGED) {
-            change(old, ShardState.PURGED, old.table(), Lineage.NONE, voucher);
+            change(old, ShardState.PURGED, old.table(), Lineage.NONE);
             Layout.spans(shard).forEach(it -> batch.deleteRange(Column.ROWS, it.from(), it.to()));
             state.lastLogged(shard).logs().forEach(log -> batch.delete(Column.STATE, Layout.lastLoggedKey(shard, log)));
         }
     }
 
-    private void change(ShardRecord old, ShardState next, String table, Lineage lineage, Optional<Voucher> voucher) {
+    private void change(ShardRecord old, ShardState next, String table, Lineage lineage) {
         know(old.shard());
         Optional<LogVector> sealedAt = next == ShardState.SEALED && old.state() == ShardState.FILLED
                 ? Optional.of(state.vector())
@@ -204,7 +202,6 @@ final class Commit {
                 old.erasedUpTo(),
                 old.wipedUpTo(),
                 sealedAt,
-                voucher,
                 old.told().filter(it -> next != ShardState.PURGED));
         if (!changed.equals(old)) {
             records.put(old.shard(), changed);
@@ -293,7 +290,6 @@ final class Commit {
                         old.erasedUpTo(),
                         old.wipedUpTo(),
                         old.sealedAt(),
-                        old.voucher(),
                         old.told()));
     }
 

@@ -13,7 +13,6 @@ import dev.decant.store.format.Provenance;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.Voice;
-import dev.decant.store.format.Voucher;
 import dev.decant.store.port.FileImages;
 import java.time.Duration;
 import java.util.List;
@@ -121,7 +120,7 @@ public interface LocalReplica {
     CompletableFuture<Void> seal(Shard shard);
 
     /** Deletes a sealed shard's rows, and gives their space back. The seal stays. */
-    CompletableFuture<Void> purge(Shard shard, Optional<Voucher> voucher);
+    CompletableFuture<Void> purge(Shard shard);
 
     /** For the catalog: deletes, without logging it, those of these rows that have not changed since. */
     CompletableFuture<Void> forget(Shard shard, List<RowHead> rows);

@@ -151,11 +151,6 @@ public final class RemainsSnapshot implements ReplicaSnapshot {
                 new LoggedKeys(List.copyOf(keys), Optional.of(reached[0]).filter(it -> keys.size() >= limit)));
     }
 
-    @Override
-    public Optional<Lineage> originBeyond(Shard shard, LogVector since) {
-        return lineageOf(shard).filter(it -> hasAllEntriesBeyond(since, chunk -> true));
-    }
-
     private Optional<Lineage> lineageOf(Shard shard) {
         return values(Column.STATE, Layout.recordKey(shard)).stream()
                 .map(it -> Tagged.decode(ShardRecord.class, it).lineage())

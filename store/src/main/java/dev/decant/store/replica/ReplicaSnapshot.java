@@ -6,7 +6,6 @@ import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
-import dev.decant.store.format.Lineage;
 import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
@@ -106,11 +105,6 @@ public interface ReplicaSnapshot extends AutoCloseable {
      * came by a fill, or is one that every replica which covers the vector has. Empty if the log does not reach back so far.
      */
     Optional<LoggedKeys> loggedBeyond(Shard shard, LogVector since, int limit);
-
-    /** The lineage of the rows that {@link #loggedBeyond} leaves out. Empty if damage hides it, or any entry beyond the vector. */
-    default Optional<Lineage> originBeyond(Shard shard, LogVector since) {
-        return Optional.of(shard(shard).lineage());
-    }
 
     /** False only if no fill has changed any of the shard's rows. */
     default boolean mayHaveUnloggedRows(Shard shard) {

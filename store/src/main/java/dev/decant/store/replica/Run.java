@@ -17,7 +17,6 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Voice;
-import dev.decant.store.format.Voucher;
 import dev.decant.store.port.FileImages;
 import dev.decant.store.replica.LocalReplica.Piece;
 import dev.decant.store.replica.PendingRows.Place;
@@ -317,10 +316,10 @@ final class Run implements LocalReplica {
     }
 
     @Override
-    public CompletableFuture<Void> purge(Shard shard, Optional<Voucher> voucher) {
+    public CompletableFuture<Void> purge(Shard shard) {
         loader.fillHasEnded(shard);
         return core.queue()
-                .submit(commit -> commit.purge(shard, voucher))
+                .submit(commit -> commit.purge(shard))
                 .thenRun(() -> Layout.spans(shard).forEach(core.disk()::reclaim));
     }
 

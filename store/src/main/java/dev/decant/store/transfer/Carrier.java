@@ -9,7 +9,6 @@ import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
-import dev.decant.store.format.Voucher;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.transfer.MarkReader.Mark;
 import dev.decant.store.transfer.TransferCalls.Carry;
@@ -18,10 +17,8 @@ import dev.decant.store.transfer.TransferCalls.Receipt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * Gives this site's quorum of a storage that stays, the <em>keeper</em>, all that this replica has of a shard. The keeper's marks
@@ -32,33 +29,27 @@ final class Carrier {
 
     private record Keeper(Shard shard, String site) {}
 
-    /** @param vouchers one for each keeper, if the carry vouches */
-    private record Carried(Outcome outcome, List<Voucher> vouchers) {
-        static final Carried NOTHING = new Carried(Outcome.DONE, List.of());
+    /** @param hasLeftADocument whether the shard has one that no keeper could take, and that may be the last copy of a write */
+    private record Carried(Outcome outcome, boolean hasLeftADocument) {
+        static final Carried NOTHING = new Carried(Outcome.DONE, false);
 
         Carried then(Carried next) {
-            return new Carried(
-                    outcome.then(next.outcome),
-                    Stream.concat(vouchers.stream(), next.vouchers.stream()).toList());
-        }
-
-        Optional<Voucher> voucher() {
-            return vouchers.stream()
-                    .reduce(Voucher::and)
-                    .filter(it -> !it.upTo().isEmpty());
+            return new Carried(outcome.then(next.outcome), hasLeftADocument || next.hasLeftADocument);
         }
     }
 
     private final Workbench bench;
     private final LocalReplica run;
     private final PieceReceiver fills;
+    private final Salvage salvage;
 
     /** By this replica's shard, and then by the keeper's. One that is lost costs only time. */
     private final Map<Shard, Map<Keeper, Receipt>> receipts = new HashMap<>();
 
     private final Map<Shard, CompletableFuture<Outcome>> purging = new HashMap<>();
 
-    Carrier(Workbench bench, PieceReceiver fills) {
+    Carrier(Workbench bench, PieceReceiver fills, Salvage salvage) {
+        this.salvage = salvage;
         this.fills = fills;
         this.bench = bench;
         this.run = bench.run();
@@ -77,31 +68,32 @@ final class Carrier {
         CompletableFuture<Outcome> purge = purging.get(shard);
         if (purge == null) {
             purge = run.seal(shard)
-                    .thenCompose(closed -> carry.savesAll()
-                            ? bench.withSnapshot(snapshot -> new DoubtedFolder(bench).saveAll(snapshot, carry, wanted))
-                            : Async.done())
-                    .thenCompose(saved -> Safeguard.REPLICA_HANDS_OVER.holds()
-                            ? carryToAll(
-                                    carry.vouching(true),
-                                    new CarryPace(bench.ports().loop(), carry, wanted))
-                            : CompletableFuture.completedFuture(Carried.NOTHING))
-                    .thenCompose(carried -> run.purge(shard, carried.voucher()).thenApply(purged -> {
-                        receipts.remove(shard);
-                        fills.forget(shard);
-                        return carried.outcome;
-                    }));
+                    .thenCompose(closed -> carryLast(carry, wanted))
+                    .thenCompose(carried -> (carried.hasLeftADocument ? salvage.keepAside(shard) : Async.done())
+                            .thenCompose(kept -> run.purge(shard))
+                            .thenApply(purged -> {
+                                receipts.remove(shard);
+                                fills.forget(shard);
+                                return carried.outcome;
+                            }));
             purging.put(shard, purge);
             Async.whenEnded(purge, (outcome, failure) -> purging.remove(shard));
         }
         return purge;
     }
 
+    private CompletableFuture<Carried> carryLast(Carry purge, BooleanSupplier wanted) {
+        if (purge.isOfAStray()) {
+            return bench.withSnapshot(snapshot -> bench.hasDocuments(snapshot, purge, wanted))
+                    .thenApply(has -> new Carried(Outcome.DONE, has));
+        }
+        return Safeguard.REPLICA_HANDS_OVER.holds()
+                ? carryToAll(purge, new CarryPace(bench.ports().loop(), purge, wanted))
+                : CompletableFuture.completedFuture(Carried.NOTHING);
+    }
+
     CompletableFuture<Outcome> carry(Carry carry, CarryPace pace) {
-        return carryToAll(carry, pace)
-                .thenCompose(carried -> carried.voucher()
-                        .map(it -> new HeardCopies(bench.catalog()).record(carry.from(), it))
-                        .orElseGet(Async::done)
-                        .thenApply(recorded -> carried.outcome));
+        return carryToAll(carry, pace).thenApply(Carried::outcome);
     }
 
     private CompletableFuture<Carried> carryToAll(Carry carry, CarryPace pace) {
@@ -155,8 +147,7 @@ final class Carrier {
         HashRange shared = from.range().within(keeper.range());
         LogVector since = kept.of(from.storage(), shared);
         if (isAccountedFor(run.shard(from), shared, kept) && since.covers(run.lastLogged(from))) {
-            return CompletableFuture.completedFuture(new Carried(
-                    Outcome.DONE, vouchersOf(carry, run.shard(from), run.vector(), quorum, LogVector.EMPTY)));
+            return CompletableFuture.completedFuture(Carried.NOTHING);
         }
         Lineage had = quorum.stream().map(it -> it.body().whole()).reduce(Lineage.NONE, Lineage::raise);
         return bench.withSnapshot(snapshot -> {
@@ -166,7 +157,7 @@ final class Carrier {
             return (isAccountedFor(shard, shared, kept) ? handover.loggedBeyond(since) : handover.whatIsLacking())
                     .thenCompose(handed -> {
                         Lineage keeperHad = had.raise(keeper.storage(), handover.keeperHad());
-                        if (shard.state().isSealed() || carry.vouches()) {
+                        if (shard.state().isSealed()) {
                             // Not the marks: a keeper that was filled again has a lineage of its own lost logs.
                             return requireStillKept(
                                     receipt.site(),
@@ -180,29 +171,8 @@ final class Carrier {
                         }
                         return Async.done();
                     })
-                    .thenApply(done -> new Carried(
-                            handover.outcome(),
-                            vouchersOf(carry, shard, snapshot.vector(), quorum, handover.keeperHad())));
+                    .thenApply(done -> new Carried(handover.outcome(), handover.hasWithheldADocument()));
         });
-    }
-
-    private static List<Voucher> vouchersOf(
-            Carry carry, ShardRecord from, LogVector vector, List<Answer<Mark>> quorum, LogVector written) {
-        if (!carry.vouches()) {
-            return List.of();
-        }
-        ShardRecord keeper = quorum.get(0).body().shard();
-        HashRange shared = carry.from().range().within(keeper.shard().range());
-        LogVector logged = quorum.stream()
-                .map(it -> it.body().vector())
-                .reduce(LogVector::lower)
-                .orElseThrow()
-                .raise(written);
-        return List.of(new Voucher(
-                from.loggedUpTo(vector),
-                Lineage.NONE.raise(keeper.shard().storage(), logged).within(shared),
-                keeper.lineage().within(shared).latest(),
-                Optional.of(from.lineage().latest())));
     }
 
     /** The carry may have taken hours. Some look has to be the last, but it should be just before the delete. */

@@ -14,30 +14,22 @@ import java.util.concurrent.CompletableFuture;
 public record CollectionNotes(MetadataStore metadata, String name) {
     private static final int PAGE_LINES = 256;
 
-    // The stamps of a note. One site's list overrules another's word that it needs none.
+    // The stamps of a note. Release 0.6.0 stamped one that has a list with 2.
     private static final long WITHOUT_LIST = 1;
-    private static final long WITH_LIST = 2;
+
     private static final long LIST_DROPPED = 3;
 
     /**
      * @param target the id of the storage that the move made
      * @param earlierFloor the table's before this move
-     * @param list the id of its {@link MarkerList}, or 0
+     * @param list 0, unless release 0.6.0 has listed digests of the markers' keys in the catalog, and the list is still there
      */
     public record Note(
             @Tag(1) String target,
 
             @Tag(3) long floor,
             @Tag(4) long earlierFloor,
-            @Tag(5) long list) {
-        public Note withList(long id) {
-            return new Note(target, floor, earlierFloor, id);
-        }
-
-        public boolean hasList() {
-            return list != 0;
-        }
-    }
+            @Tag(5) long list) {}
 
     public CollectionNotes(MetadataStore metadata, String table, int incarnation) {
         this(metadata, nameOf(table, incarnation));
@@ -55,26 +47,21 @@ public record CollectionNotes(MetadataStore metadata, String name) {
                         .toList());
     }
 
-    /** Done once every site has it. Each has the whole list before that. */
-    public CompletableFuture<Void> record(Note note) {
-        return note.hasList()
-                ? listOf(note).settle().thenCompose(settled -> write(note, WITH_LIST))
-                : write(note, WITHOUT_LIST);
+    /** Done once every site has it. */
+    public CompletableFuture<Void> record(String target, long floor, long earlierFloor) {
+        return write(new Note(target, floor, earlierFloor, 0), WITHOUT_LIST);
     }
 
-    /** Drops the lists of that move and the earlier ones, once no replica of the copies before it is still away. */
+    /** Nothing reads the lists of release 0.6.0 any more, but an erasure must leave no trace of the keys. */
     public CompletableFuture<Void> dropListsUpTo(String target) {
         return read().thenCompose(all -> Async.forEach(
                 all.stream()
-                        .filter(it -> it.hasList() && it.target.compareTo(target) <= 0)
+                        .filter(it -> it.list != 0 && it.target.compareTo(target) <= 0)
                         .toList(),
                 1,
-                note -> write(note.withList(0), LIST_DROPPED)
-                        .thenCompose(unused -> listOf(note).erase())));
-    }
-
-    MarkerList listOf(Note note) {
-        return new MarkerList(metadata, note.target, note.list);
+                note -> write(new Note(note.target, note.floor, note.earlierFloor, 0), LIST_DROPPED)
+                        .thenCompose(unused ->
+                                metadata.erase(MetadataPartition.everywhere("markers/" + note.target), "0", "g", 1))));
     }
 
     private CompletableFuture<Void> write(Note note, long stamp) {

@@ -10,7 +10,6 @@ import dev.decant.store.replica.Glance;
 import dev.decant.store.replica.LocalReplica;
 import dev.decant.store.transfer.ErasureCalls.Erasure;
 import dev.decant.store.transfer.TransferCalls.Outcome;
-import java.io.Writer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Answers {@link ErasureCalls}, for one run of a replica. */
 final class Eraser {
@@ -53,7 +51,7 @@ final class Eraser {
             new MissedErasures(bench).start();
         }
         desk.on(ErasureCalls.COUNT_MARKERS, this::countMarkers);
-        desk.on(ErasureCalls.LIST_MARKERS, this::listMarkers);
+
         desk.on(
                 ErasureCalls.FIND_UNREAD,
                 (ask, wanted) -> run.traces()
@@ -63,6 +61,9 @@ final class Eraser {
     }
 
     private TransferCalls.Inventory copiesOf(String table) {
+        if (!salvage.isDone()) {
+            throw new Unavailable("it has yet to carry from its folders in aside/");
+        }
         List<TransferCalls.Held> held =
                 run
                         .shards(it -> it.provenance()
@@ -76,35 +77,19 @@ final class Eraser {
 
     private CompletableFuture<Outcome> countMarkers(Erasure ask, BooleanSupplier wanted) {
         long[] count = {0};
-        return Async.forEach(
-                        ask.shards(),
-                        1,
-                        shard -> scanMarkers(shard, ask.floor(), marker -> count[0]++, Async::done, wanted))
+        return Async.forEach(ask.shards(), 1, shard -> scanMarkers(shard, ask.floor(), marker -> count[0]++, wanted))
                 .thenApply(counted -> new Outcome(0, 0, count[0], 0));
     }
 
-    private CompletableFuture<Outcome> listMarkers(ErasureCalls.ListMarkers ask, BooleanSupplier wanted) {
-        MarkerList.Writer list =
-                new MarkerList(bench.catalog(), ask.note().target(), ask.note().list())
-                .new Writer(ask.shard().range(), bench.limits().keysAtOnce());
-        return scanMarkers(
-                        ask.shard(), ask.note().floor(), marker -> list.add(marker.row()), list::writeFullPages, wanted)
-                .thenCompose(scanned -> list.writeLastPage())
-                .thenApply(written -> Outcome.DONE);
-    }
-
     private CompletableFuture<Void> scanMarkers(
-            Shard shard,
-            long floor,
-            Consumer<Glance> visitor,
-            Supplier<CompletableFuture<Void>> afterEachPiece,
-            BooleanSupplier wanted) {
+            Shard shard, long floor, Consumer<Glance> visitor, BooleanSupplier wanted) {
         Optional<WorkPriority> pace = Optional.of(WorkPriority.MOVE);
         KeySpan[] rest = {KeySpan.of(shard.range())};
         return bench.coverQuorum(shard, pace, wanted)
-                .thenCompose(covered -> Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
+                .thenCompose(covered -> bench.allowanceFor(shard, pace))
+                .thenCompose(allowance -> Async.repeatWhile(() -> !rest[0].isEmpty(), () -> {
                     Errands.requireWanted(wanted);
-                    return bench.read(pace, snapshot -> {
+                    return bench.read(allowance.pace(pace), snapshot -> {
                                 Workbench.requireFilled(snapshot.shard(shard));
                                 return Pages.glance(
                                         snapshot, shard, rest[0], bench.limits().pieceBytes(), row -> {
@@ -113,8 +98,10 @@ final class Eraser {
                                             }
                                         });
                             })
-                            .thenAccept(end -> rest[0] = rest[0].beyond(end))
-                            .thenCompose(read -> afterEachPiece.get());
+                            .thenAccept(end -> {
+                                allowance.spend(bench.limits().pieceBytes());
+                                rest[0] = rest[0].beyond(end);
+                            });
                 }));
     }
 
@@ -134,17 +121,21 @@ final class Eraser {
     }
 
     private CompletableFuture<Void> erase(Erasure ask) {
-        if (!salvage.hasLeftNothing()) {
-            throw new Unavailable("it may have a folder in aside/");
-        }
-        return run.cover(ask.vector(), bench.limits().callTimeout())
-                .thenCompose(covered -> requireNoneDoubted(ask))
-                .thenCompose(none -> run.traces().erase(ask.shards(), ask.floor()))
+        return requireNothingKept(ask)
+                .thenCompose(none -> run.cover(ask.vector(), bench.limits().callTimeout()))
+                .thenCompose(covered -> run.traces().erase(ask.shards(), ask.floor()))
                 // The first look spares rewriting the files at each try, but a purge may have ended since.
-                .thenCompose(erased -> requireNoneDoubted(ask));
+                .thenCompose(erased -> requireNothingKept(ask));
     }
 
-    private CompletableFuture<Void> requireNoneDoubted(Erasure ask) {
+    /** Releases up to 0.6.0 saved single documents in {@code doubted/}, and those stay until an operator deletes them. */
+    private CompletableFuture<Void> requireNothingKept(Erasure ask) {
+        if (!salvage.hasLeftNothing()) {
+            throw new Unavailable(
+                    salvage.isDone()
+                            ? "it keeps a folder in aside/, for an operator to remove"
+                            : "it has yet to carry from its folders in aside/");
+        }
         return bench.ports().disks().doubted().thenAccept(names -> {
             if (ask.shards().stream()
                     .map(Shard::storage)

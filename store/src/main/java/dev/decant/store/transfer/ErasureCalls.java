@@ -11,7 +11,8 @@ import java.util.List;
 
 /** The calls that follow a collecting move, once its old copies are purged. Those that give an outcome are {@link Errands}. */
 public final class ErasureCalls {
-    /** The shards of tables of that name, purged or not, and those whose table the replica does not know. */
+    /** The shards of tables of that name, purged or not, and those whose table the replica does not know. It is refused while
+     * the replica has yet to carry from a folder that it has set aside, which may have more. */
     public static final Call<AskCopies, TransferCalls.Inventory> COPIES =
             new Call<>(110, "copies", Callee.VOTER, Lane.STREAM, AskCopies.class, TransferCalls.Inventory.class);
 
@@ -27,11 +28,7 @@ public final class ErasureCalls {
     public static final Call<Call.Nothing, AllWiped> WIPED =
             new Call<>(114, "wiped", Callee.VOTER, Lane.STREAM, Call.Nothing.class, AllWiped.class);
 
-    /** Adds to a {@link MarkerList} the markers that the site's quorum has in a shard. */
-    public static final Call<ListMarkers, Outcome> LIST_MARKERS =
-            TransferCalls.errand(115, "list-markers", Lane.STREAM, ListMarkers.class);
-
-    /** A purge that {@linkplain TransferCalls.Carry#savesAll saves all}. It has a code of its own, as earlier releases would save nothing. */
+    /** The purge of {@linkplain TransferCalls.Carry#isOfAStray a shard that no site can place}. Code 115 listed markers until 0.6.0. */
     public static final Call<TransferCalls.Carry, Outcome> PURGE_STRAY =
             TransferCalls.errand(116, "purge-stray", Lane.STREAM, TransferCalls.Carry.class);
 
@@ -45,9 +42,6 @@ public final class ErasureCalls {
     public record Wiped(@Tag(1) Shard shard, @Tag(2) long upTo) {}
 
     public record AllWiped(@Tag(1) List<Wiped> shards) {}
-
-    public record ListMarkers(
-            @Tag(1) CollectionNotes.Note note, @Tag(2) Shard shard) {}
 
     public record AskCopies(@Tag(1) String table) {}
 

@@ -41,13 +41,13 @@ final class Handover {
     private final HashRange range;
     private final CarryPace pace;
     private final SettledMarkers settled;
-    private final DoubtedRows aside;
 
     /** A replica that need not have what its quorum has may have missed the markers up to this. */
     private final long doubtedUpTo;
 
     private @Nullable CompletableFuture<LateRows.Judge> judge;
     private boolean hasWithheld;
+    private boolean hasWithheldADocument;
     private LogVector keeperHad = LogVector.EMPTY;
     private Outcome outcome = Outcome.DONE;
 
@@ -62,7 +62,6 @@ final class Handover {
         this.keeper = keeper;
         this.range = carry.from().range().within(keeper.range());
         this.pace = pace;
-        this.aside = new DoubtedRows(bench, snapshot, carry, keeper);
         this.settled = new SettledMarkers(carry.sieve(), snapshot, carry.from(), KeySpan.of(range), bench.limits());
         this.doubtedUpTo = carry.sieve()
                 .filter(it -> !carry.forQuorum() && Safeguard.LATE_CARRY_REVIVES_NOTHING.holds())
@@ -73,6 +72,11 @@ final class Handover {
     /** Whether it has left out a row that a carry for the quorum may have to bring. */
     boolean hasWithheld() {
         return hasWithheld;
+    }
+
+    /** Whether it has left out what may be the last copy of a write, so that these files must not be destroyed. */
+    boolean hasWithheldADocument() {
+        return hasWithheldADocument && Safeguard.OLD_FOLDER_KEPT.holds();
     }
 
     /** Covers the vectors of the replicas that took the writes, as of when they did. */
@@ -203,12 +207,11 @@ final class Handover {
                 .thenCompose(spared -> {
                     hasWithheld |= spared.size() < doubted.size();
                     Set<Key> carried = spared.stream().map(Row::key).collect(Collectors.toSet());
+                    hasWithheldADocument |=
+                            doubted.stream().anyMatch(it -> Pages.isDocument(it) && !carried.contains(it.key()));
                     return write(spared.stream()
-                                    .sorted(Comparator.comparing(Row::key))
-                                    .toList())
-                            .thenCompose(written -> aside.keep(doubted.stream()
-                                    .filter(it -> !carried.contains(it.key()))
-                                    .toList()));
+                            .sorted(Comparator.comparing(Row::key))
+                            .toList());
                 });
     }
 

@@ -18,11 +18,11 @@ import java.util.stream.Stream;
 
 /**
  * Judges the old rows that one replica of an old copy has, and whose keys the keeper lacks. Such a row was either deleted behind the
- * replica's back, and its marker collected, or it is a write that only this replica still has. It is carried if every collection
- * since this copy can be shown to have dropped no marker of it: by its list, or because this replica had all of its markers.
+ * replica's back, and its marker collected, or it is a write that only this replica still has. It is carried only if the replica had all the
+ * markers of every collection since this copy was made.
  *
- * <p>A collection without a list has heard every replica before its fill, or else all have handed over since. So what cannot be
- * cleared is a write that failed, or lies on a disk that had been lost or given up: see {@link DoubtedRows}.
+ * <p>A collection waits until every replica has them. So a folder that lacks them is from before it: its replica had been replaced or
+ * removed, or its disk has been put back.
  */
 final class LateRows {
     private final Workbench bench;
@@ -54,20 +54,7 @@ final class LateRows {
         });
     }
 
-    /** By the lists alone, so that a row which it does not spare is known to have been deleted. */
-    CompletableFuture<Judge> judgeByLists() {
-        return sinceThisCopy()
-                .thenApply(since -> since.stream()
-                        .filter(CollectionNotes.Note::hasList)
-                        .<Judge>map(it -> notes.listOf(it)::unlisted)
-                        .reduce(keeping(row -> true), LateRows::both));
-    }
-
     /** The collections that may have dropped markers of its rows. */
-    CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy() {
-        return notes.read().thenCompose(this::sinceThisCopy);
-    }
-
     private CompletableFuture<List<CollectionNotes.Note>> sinceThisCopy(List<CollectionNotes.Note> all) {
         Set<Long> floors = floorsInEffect(floor, all);
         String copy = carry.from().storage();
@@ -101,13 +88,12 @@ final class LateRows {
     }
 
     private CompletableFuture<Judge> judgeBy(CollectionNotes.Note note) {
-        CompletableFuture<Judge> ofOldRows =
-                note.hasList() ? CompletableFuture.completedFuture(notes.listOf(note)::spared) : byBaseline(note);
-        return ofOldRows.thenApply(judge -> rows -> both(keeping(it -> it.isRootedUpTo(note.floor())), judge)
-                .apply(rows)
-                .thenApply(spared -> Stream.concat(
-                                spared.stream(), rows.stream().filter(it -> !it.isRootedUpTo(note.floor())))
-                        .toList()));
+        return byBaseline(note)
+                .thenApply(judge -> rows -> both(keeping(it -> it.isRootedUpTo(note.floor())), judge)
+                        .apply(rows)
+                        .thenApply(spared -> Stream.concat(
+                                        spared.stream(), rows.stream().filter(it -> !it.isRootedUpTo(note.floor())))
+                                .toList()));
     }
 
     /**

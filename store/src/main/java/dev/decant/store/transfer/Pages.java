@@ -128,4 +128,8 @@ final class Pages {
         Set<Long> checked = new HashSet<>(ask.checked());
         return snapshot.heads(ask.shard(), ask.keys(), head -> ask.checksAll() || checked.contains(head.fingerprint()));
     }
+
+    static boolean isDocument(Row row) {
+        return row.isIntact() && row.isWritten() && !row.head().deleted();
+    }
 }

@@ -2,6 +2,7 @@ package dev.decant.store.transfer;
 
 import dev.decant.protocol.documents.LostWrites;
 import dev.decant.protocol.port.Event;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,9 +40,15 @@ import java.util.stream.Stream;
  *
  * <p>A shard's rows go to this site's quorum of the same shard. If that has been sealed meanwhile, only a mover knows which storage
  * stays, and it says so by ordering the shard's purge again.
+ *
+ * <p>A folder from before a collection may have documents that the table has deleted since, or else never had. Nothing can tell which, so
+ * they are neither served nor destroyed: the folder stays in {@code aside/}, and erasures wait until an operator has removed it.
  */
 final class Salvage {
     private static final int MOST_DOUBLINGS = 4;
+
+    private static final String KEPT_FOR_DOCUMENTS =
+            "is kept in aside/, as it has documents that their table has either deleted or never had";
 
     private record Way(Shard from, Shard keeper) {}
 
@@ -51,8 +59,11 @@ final class Salvage {
     /** Those that have yet to be carried from. A new run begins them again. */
     private final List<Folder> folders = new ArrayList<>();
 
-    /** Those that wait for an operator. */
-    private final List<Remains> kept = new ArrayList<>();
+    /** For each folder that waits for an operator, whether it is gone. Asking blocks. */
+    private final List<BooleanSupplier> kept = new ArrayList<>();
+
+    /** By each shard that was sealed when this run last kept its own folder aside, the end of that. */
+    private final Map<Shard, CompletableFuture<Void>> keptShards = new HashMap<>();
 
     private final List<ShardRecord> borrowed = new ArrayList<>();
     private boolean hasLooked;
@@ -69,6 +80,7 @@ final class Salvage {
         final Map<Way, Key> reached = new HashMap<>();
         Outcome carried = Outcome.DONE;
         boolean hasFailed;
+        boolean hasLeftADocument;
         int failedRounds;
         int roundsToRest;
 
@@ -169,6 +181,37 @@ final class Salvage {
         }
     }
 
+    /**
+     * Keeps the replica's own folder as it is now, before that sealed shard is purged from it. The replica serves on from the same files, so
+     * its other tables notice nothing. A sealed shard takes no more rows, so one folder does for all that are sealed by now.
+     */
+    CompletableFuture<Void> keepAside(Shard shard) {
+        CompletableFuture<Void> earlier = keptShards.get(shard);
+        if (earlier != null && !earlier.isCompletedExceptionally()) {
+            return earlier;
+        }
+        Errands.requireWanted(run::isOpen);
+        if (!hasLooked) {
+            throw new Unavailable("it has yet to look into aside/");
+        }
+        List<ShardRecord> sealed = run.shards(it -> it.state() == ShardState.SEALED);
+        CompletableFuture<Void> keeping = bench.ports()
+                .disks()
+                .keepAside(run.self().id())
+                .thenAccept(isGone -> {
+                    kept.add(isGone);
+                    rounds.start();
+                    bench.ports()
+                            .events()
+                            .record(
+                                    Event.OLD_FOLDER_KEPT,
+                                    run.shard(shard).table(),
+                                    run.self() + ": its folder " + KEPT_FOR_DOCUMENTS);
+                });
+        sealed.forEach(it -> keptShards.put(it.shard(), keeping));
+        return keeping;
+    }
+
     private CompletableFuture<Void> round() {
         if (!run.isOpen() || hasLeftNothing()) {
             rounds.stop();
@@ -184,8 +227,8 @@ final class Salvage {
                 });
     }
 
-    private CompletableFuture<?> forgetIfGone(Remains folder) {
-        return bench.ports().workers().now(folder::isGone).thenApply(isGone -> isGone && kept.remove(folder));
+    private CompletableFuture<?> forgetIfGone(BooleanSupplier folder) {
+        return bench.ports().workers().now(folder::getAsBoolean).thenApply(isGone -> isGone && kept.remove(folder));
     }
 
     private CompletableFuture<Void> carryOrRest(Folder from) {
@@ -267,11 +310,14 @@ final class Salvage {
                         from.unclaimed.add(shard);
                         return CompletableFuture.completedFuture(false);
                     }
-                    if (purge.filter(Carry::savesAll).isPresent()) {
-                        return new DoubtedFolder(bench)
-                                .saveAll(from.rows, purge.get(), run::isOpen)
-                                .thenApply(saved -> true);
+                    if (purge.filter(Carry::isOfAStray).isPresent()) {
+                        return bench.hasDocuments(from.rows, purge.get(), run::isOpen)
+                                .thenApply(has -> {
+                                    from.hasLeftADocument |= has;
+                                    return true;
+                                });
                     }
+
                     return Async.forEach(keepers.get(), 1, keeper -> {
                                 Handover handover = handover(from, shard, keeper, purge.flatMap(Carry::sieve));
                                 Way way = new Way(shard, keeper);
@@ -293,9 +339,7 @@ final class Salvage {
     }
 
     private Handover handover(Folder from, Shard shard, Shard keeper, Optional<Sieve> sieve) {
-        Carry carry = new Carry(shard, List.of(keeper), false, priorityOf(from), 0)
-                .through(sieve)
-                .vouching(true);
+        Carry carry = new Carry(shard, List.of(keeper), false, priorityOf(from), 0).through(sieve);
         return new Handover(bench, from.rows, carry, keeper, run::isOpen);
     }
 
@@ -308,6 +352,7 @@ final class Salvage {
 
     private static void count(Folder from, Handover handover) {
         from.carried = from.carried.then(handover.outcome());
+        from.hasLeftADocument |= handover.hasWithheldADocument();
     }
 
     /**
@@ -315,6 +360,9 @@ final class Salvage {
      * to join meanwhile has made the folder needed, unless this replica was replaced.
      */
     private CompletableFuture<Void> deleteOrKeep(Folder from, List<Shard> known) {
+        if (from.hasLeftADocument) {
+            return keep(from, Event.OLD_FOLDER_KEPT, KEPT_FOR_DOCUMENTS);
+        }
         Remains remains = from.rows.remains();
         if (remains.leftOut() == Remains.LeftOut.NOTHING
                 || Revival.in(run.self().id().group()) == Revival.NONE) {
@@ -327,10 +375,16 @@ final class Salvage {
                 .thenCompose(mayHide -> mayHide || from.rows.showsItsEnd() || known.isEmpty()
                         ? CompletableFuture.completedFuture(mayHide)
                         : mayOtherSitesHaveLost(known.get(0)))
-                .thenCompose(mayHide ->
-                        !mayHide && remains.leftOut() == Remains.LeftOut.DAMAGE && remains.isSpare() && !isReplaced
+                .thenCompose(
+                        mayHide -> !mayHide
+                                        && remains.leftOut() == Remains.LeftOut.DAMAGE
+                                        && remains.isSpare()
+                                        && !isReplaced
                                 ? delete(from)
-                                : keep(from));
+                                : keep(
+                                        from,
+                                        Event.REMAINS_KEPT,
+                                        "is kept in aside/, as what cannot be read of it may be the last copy of a write"));
     }
 
     /** It fails while one of them is silent, which may yet turn out to be lost. */
@@ -361,13 +415,10 @@ final class Salvage {
     }
 
     /** For good. A later run could not tell why, and the operator may be copying it by then. */
-    private CompletableFuture<Void> keep(Folder from) {
+    private CompletableFuture<Void> keep(Folder from, Event event, String fate) {
         return from.rows.remains().markNeeded().thenRun(() -> {
-            kept.add(from.rows.remains());
-            close(
-                    from,
-                    Event.REMAINS_KEPT,
-                    "is kept in aside/, as what cannot be read of it may be the last copy of a write");
+            kept.add(from.rows.remains()::isGone);
+            close(from, event, fate);
         });
     }
 

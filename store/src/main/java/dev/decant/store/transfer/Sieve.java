@@ -14,11 +14,6 @@ public record Sieve(
         @Tag(1) long floor,
         @Tag(2) Optional<TransferCalls.Baseline> baseline,
         @Tag(64) String notes) {
-    /** Empty unless it has notes. */
-    String table() {
-        return notes.substring(0, Math.max(0, notes.lastIndexOf('/')));
-    }
-
     /** For a late carry. Empty for a table without a floor, so that its calls stay as they were. */
     public static Optional<Sieve> at(long floor, String table, int incarnation) {
         return floor == 0

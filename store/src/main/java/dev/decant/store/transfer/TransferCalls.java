@@ -19,7 +19,6 @@ import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
-import dev.decant.store.format.Voucher;
 import dev.decant.store.port.Network.Lane;
 import java.util.List;
 import java.util.Optional;
@@ -288,7 +287,8 @@ public final class TransferCalls {
      * @param forQuorum see {@link Send}
      * @param bytesPerSecond 0 for no limit
      * @param site whose quorum of the keepers gets the rows, or empty for the one that the replica's own site uses
-     * @param vouches whether it leaves a {@link Voucher}, as a purge always does. Only then does it save {@link DoubtedRows}
+     * @param keepsRest whether the documents that no keeper can take are kept for an operator, though there is no keeper at all. Movers of
+     *     0.6.0 also set it beside keepers, where it means nothing any more
      */
     public record Carry(
             @Tag(1) Shard from,
@@ -298,26 +298,26 @@ public final class TransferCalls {
             @Tag(5) long bytesPerSecond,
             @Tag(9) String site,
             @Tag(30) Optional<Sieve> sieve,
-            @Tag(64) boolean vouches) {
+            @Tag(64) boolean keepsRest) {
         public Carry(Shard from, List<Shard> keepers, boolean forQuorum, WorkPriority priority, long bytesPerSecond) {
             this(from, keepers, forQuorum, priority, bytesPerSecond, "", Optional.empty(), false);
         }
 
         public Carry into(String host) {
-            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, host, sieve, vouches);
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, host, sieve, keepsRest);
         }
 
         public Carry through(Optional<Sieve> other) {
-            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, other, vouches);
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, other, keepsRest);
         }
 
-        /** Whether no table can take its rows, or vouch for any. */
-        boolean savesAll() {
-            return vouches && keepers.isEmpty();
+        /** Whether no site can say which table its rows belong to. */
+        boolean isOfAStray() {
+            return keepsRest && keepers.isEmpty();
         }
 
-        public Carry vouching(boolean does) {
-            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, sieve, does);
+        public Carry ofAStray() {
+            return new Carry(from, keepers, forQuorum, priority, bytesPerSecond, site, sieve, true);
         }
     }
 

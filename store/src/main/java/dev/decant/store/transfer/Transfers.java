@@ -80,8 +80,8 @@ public final class Transfers implements ShardCopier {
         Workbench bench = benchOf(run);
         PieceSender sender = new PieceSender(bench, deliveries);
         PieceReceiver receiver = new PieceReceiver(bench, dock);
-        Carrier carrier = new Carrier(bench, receiver);
         Salvage salvage = new Salvage(bench);
+        Carrier carrier = new Carrier(bench, receiver, salvage);
         leftovers.put(run.self().id(), new Leftover(bench, carrier, salvage));
         ErrandDesk desk = new ErrandDesk(run, ports.loop(), limits);
         new Eraser(bench, salvage).serve(desk);

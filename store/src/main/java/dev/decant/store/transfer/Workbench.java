@@ -4,6 +4,7 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.WorkPriority;
+import dev.decant.protocol.row.KeySpan;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ScanAllowance;
 import dev.decant.store.call.Answer;
@@ -94,5 +95,23 @@ record Workbench(
                 .thenCompose(followed -> run.cover(vector, limits.callTimeout()))
                 .thenCompose(covered -> new ShardCopy(this, other.from(), pace, wanted)
                         .upTo(other.body().shard()));
+    }
+
+    /** Whether the shard that is to be purged has anything but deletion markers. */
+    CompletableFuture<Boolean> hasDocuments(
+            ReplicaSnapshot snapshot, TransferCalls.Carry purge, BooleanSupplier wanted) {
+        KeySpan[] rest = {KeySpan.of(purge.from().range())};
+        boolean[] has = {false};
+        return Async.repeatWhile(() -> !has[0] && !rest[0].isEmpty(), () -> {
+                    Errands.requireWanted(wanted);
+                    return work(
+                                    Optional.of(purge.priority()),
+                                    () -> Pages.page(snapshot, purge.from(), rest[0], limits.pageBytes()))
+                            .thenAccept(page -> {
+                                rest[0] = rest[0].beyond(page.end());
+                                has[0] = page.rows().stream().anyMatch(Pages::isDocument);
+                            });
+                })
+                .thenApply(read -> has[0]);
     }
 }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -137,8 +138,8 @@ final class MemoryDisk implements Disks, Disk, Workers {
     }
 
     @Override
-    public CompletableFuture<Void> keepDoubted(String name, byte[] content) {
-        return Async.done();
+    public CompletableFuture<BooleanSupplier> keepAside(ReplicaId replica) {
+        throw new UnsupportedOperationException("no table collects here");
     }
 
     @Override

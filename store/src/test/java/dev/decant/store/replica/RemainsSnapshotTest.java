@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import static dev.decant.store.replica.TestGroup.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.store.format.LogVector;
@@ -27,9 +26,6 @@ class RemainsSnapshotTest {
         loseEntryAt(third);
         assertThat(showsAllBeyond(second)).isFalse();
         assertThat(showsAllBeyond(third)).isTrue();
-
-        disk.column(Column.STATE).remove(Layout.recordKey(SHARD));
-        assertThat(showsAllBeyond(third)).isFalse();
     }
 
     private LogVector write(String key) {
@@ -42,8 +38,6 @@ class RemainsSnapshotTest {
     }
 
     private boolean showsAllBeyond(LogVector since) {
-        return new RemainsSnapshot(TestGroup.ID, new DamagedFolder(disk.snapshot()))
-                .originBeyond(SHARD, since)
-                .isPresent();
+        return !new RemainsSnapshot(TestGroup.ID, new DamagedFolder(disk.snapshot())).mayHideMoreThan(since, List.of());
     }
 }

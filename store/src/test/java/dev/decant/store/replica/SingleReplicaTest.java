@@ -141,10 +141,9 @@ class SingleReplicaTest {
         List<Row> rows = group.rows("k", 3, 100);
         loop.await(group.write("site0", rows));
         loop.await(node.run().write(TestGroup.shard(2), rows, false));
-        assertThatThrownBy(() -> loop.await(node.run().purge(SHARD, Optional.empty())))
-                .hasMessageContaining("not sealed");
+        assertThatThrownBy(() -> loop.await(node.run().purge(SHARD))).hasMessageContaining("not sealed");
         loop.await(node.run().seal(SHARD));
-        loop.await(node.run().purge(SHARD, Optional.empty()));
+        loop.await(node.run().purge(SHARD));
         assertThat(node.disk.column(Disk.Column.ROWS)).hasSize(6);
         assertThat(node.run().shards()).extracting(ShardRecord::shard).containsExactly(TestGroup.shard(2));
     }
@@ -168,7 +167,7 @@ class SingleReplicaTest {
     void aFileDoesNotLandAfterASeal() {
         node.disk.hold = new CompletableFuture<>();
         CompletableFuture<Void> loaded = node.run().load(List.of(new Piece(SHARD, group.rows("k", 8, 5))), PACED);
-        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD, Optional.empty())));
+        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD)));
         node.disk.hold.complete(null);
         loop.await(loaded);
         assertThat(node.disk.column(Disk.Column.ROWS)).isEmpty();
@@ -178,7 +177,7 @@ class SingleReplicaTest {
     void aParcelDoesNotLandAfterASeal() {
         node.disk.hold = new CompletableFuture<>();
         CompletableFuture<Void> loaded = node.run().load(SHARD, parcelOf(node.run(), group.rows("k", 8, 5)), PACED);
-        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD, Optional.empty())));
+        loop.await(node.run().seal(SHARD).thenCompose(done -> node.run().purge(SHARD)));
         node.disk.hold.complete(null);
         loop.await(loaded);
         assertThat(node.disk.column(Disk.Column.ROWS)).isEmpty();

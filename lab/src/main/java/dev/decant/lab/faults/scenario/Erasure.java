@@ -4,6 +4,7 @@ import dev.decant.client.Document;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.lab.faults.DataFolderFaults;
+import dev.decant.lab.faults.ProcessLogs;
 import dev.decant.lab.faults.ScenarioRun;
 import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.history.Table;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Two tables collect their markers while a node is dead, movers are killed and a site is cut off. One is busy, and its clients' record is held to
+ * Two tables collect their markers while a node dies twice, movers are killed and a site is cut off. One is busy, and its clients' record is held to
  * the promises. The other has keys and documents that are searched for in the nodes' files, and recorded ones that are deleted for good.
  */
 public final class Erasure {
@@ -87,12 +88,18 @@ public final class Erasure {
 
         List<Move> moves =
                 both.stream().map(it -> it.collect("cold", AGE, true)).toList();
+        Move queued = secrets.await(
+                moves.get(0), "wait for the dead node", it -> it.waitingFor().contains(late.name()));
+        run.expect(queued.state().equals("queued"), "a collection is " + queued.state() + " though a node is dead");
+        run.faultCluster().revive(List.of(late));
         List<ClusterProcess> movers =
                 run.cluster().processes(Role.MOVER, run.sites().get(0));
         movers.forEach(run.faultCluster()::kill);
         run.cluster().cut(run.lastSite());
         run.faultCluster().revive(movers);
         run.cluster().heal();
+        IntStream.range(0, both.size()).forEach(it -> both.get(it).await(moves.get(it), "consistent"));
+        run.faultCluster().kill(late);
         IntStream.range(0, both.size()).forEach(it -> promoteAndPurge(both.get(it), moves.get(it)));
         Move waiting = secrets.await(
                 moves.get(0),
@@ -122,22 +129,34 @@ public final class Erasure {
         run.await(
                 "an old disk to be erased again", () -> filesWith(SECRET, other).isEmpty());
 
-        // What a node salvages from a damaged folder is compared in full.
+        // What a node salvages from a damaged folder is compared in full, and nothing shows that the table has had
+        // those documents.
         run.faultCluster().kill(late);
+        ProcessLogs logs = new ProcessLogs(run.cluster(), List.of(late));
         DataFolderFaults disk = new DataFolderFaults(late);
         disk.putBack(oldDisk);
         disk.files(".*MANIFEST-.*").forEach(it -> DataFolderFaults.flip(it, 20, 1));
         run.faultCluster().revive(List.of(late));
         run.expect(Files.isDirectory(disk.path().resolve("aside")), "no folder was set aside");
+        Path aside = disk.path().resolve("aside");
         run.await(
-                "the damaged folders to be deleted",
-                () -> DataFolderFaults.list(disk.path().resolve("aside")).isEmpty());
+                "the node to keep the folder with the deleted documents",
+                () -> !logs.events("old-folder-kept").isEmpty());
         expectOnlyKept("after a damaged disk from before the deletions was put back");
+        List<Path> holding =
+                everyNode().flatMap(it -> filesWith(SECRET, it).stream()).toList();
+        run.expect(
+                !holding.isEmpty() && holding.stream().allMatch(it -> it.startsWith(aside)),
+                "the deleted documents are not just in the kept folder, but in " + holding);
+        run.faultCluster().kill(late);
+        DataFolderFaults.delete(aside);
+        run.faultCluster().revive(List.of(late));
+
         run.resume();
     }
 
     private void promoteAndPurge(ScenarioTable table, Move held) {
-        table.await(held, "consistent");
+
         expectOnlyKept("during a collection");
         table.await(table.tell(held, "promote"), "purged");
     }
