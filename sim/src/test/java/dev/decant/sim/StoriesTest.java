@@ -7,15 +7,19 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.campaign.Simulator;
+import dev.decant.sim.check.RarePaths;
 import dev.decant.sim.story.Story;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -55,10 +59,18 @@ class StoriesTest {
     Stream<DynamicTest> eachStoryGoesAsItIsWritten() {
         List<Path> chosen = stories().stream().filter(StoriesTest::isChosen).toList();
         assertThat(chosen).as("stories whose names match " + CHOSEN).isNotEmpty();
-        return sideBySide(chosen, file -> play(file, SEEDS));
+        Set<String> untaken = new ConcurrentSkipListSet<>(RarePaths.all());
+        Stream<DynamicTest> played = sideBySide(chosen, file -> untaken.removeAll(play(file)));
+        // The tests above wait for their stories in turn, so all have ended when this one runs.
+        DynamicTest last = dynamicTest(
+                "each rare path is taken by a story",
+                () -> assertThat(untaken)
+                        .as("rare paths that no story takes with all of its seeds")
+                        .isEmpty());
+        return chosen.equals(stories()) ? Stream.concat(played, Stream.of(last)) : played;
     }
 
-    /** A different answer is not enough: a check of a promise has to fail. */
+    /** A different answer is not enough: a check of a promise has to fail, which the test above shows to hold with the rule. */
     @TestFactory
     @Tag("slow")
     Stream<DynamicTest> eachRuleHasAStoryThatBreaksAPromiseWithoutIt() {
@@ -69,7 +81,6 @@ class StoriesTest {
                     .toList();
             assertThat(files).as("stories with the line: " + CATCHES + rule).isNotEmpty();
             for (Path file : files.stream().filter(StoriesTest::isChosen).toList()) {
-                play(file, 1);
                 boolean breaks = LongStream.rangeClosed(1, TRIES_TO_BREAK)
                         .mapToObj(seed -> weakened.tell(read(file), seed, null))
                         .anyMatch(told -> told.contains(Story.BROKEN) && !told.contains(Story.BROKEN + "invariant"));
@@ -99,7 +110,8 @@ class StoriesTest {
         }
     }
 
-    private static void play(Path file, int seeds) {
+    /** Gives the rare paths that the story took with every seed, and so not by luck. */
+    private static List<String> play(Path file) {
         // Spares editing stories by hand. Off, since it would accept any change. Turn it on after changing the
         // protocol, and read the difference. Not measured; journal 0072.
         if (Boolean.getBoolean("rewrite")) {
@@ -107,12 +119,16 @@ class StoriesTest {
         }
         String story = read(file);
         assertThat(story).doesNotContain(Story.BROKEN);
-        for (long seed = 1; seed <= seeds; seed++) {
-            String told = SafeguardRemover.all().tell(story, seed, null);
+        List<String> always = new ArrayList<>(RarePaths.all());
+        for (long seed = 1; seed <= SEEDS; seed++) {
+            Story telling = new Story(seed, null);
+            String told = telling.tell(story);
             if (!told.equals(story)) {
                 fail("%s. Replay: ./decant lab sim --story sim/%s --seeds %d", difference(story, told), file, seed);
             }
+            always.retainAll(telling.pathsTaken());
         }
+        return always;
     }
 
     private static String difference(String story, String told) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** What a long campaign must reach at least once: every event that is not left out here. */
+/** What a long campaign must reach at least once, and some story too: every event that is not left out here. */
 public final class RarePaths {
     /** Bugs, and what is left to stories: damage stops a move until an operator acts, and few runs race a file with a write. */
     private static final Set<Event> NOT_DRAWN = Set.of(

@@ -90,6 +90,8 @@ final class NodeCommands {
                 case "crowd" -> node.drive().setCrowded(true);
                 case "fill" -> node.drive().leaveOnlyTheReserve();
                 case "brim" -> node.drive().spendMostOfTheReserve();
+                case "fail-reads" -> node.drive().failReadsOf(replica -> true);
+                case "pass-reads" -> node.drive().failReadsOf(replica -> false);
                 case "spoil" ->
                     node.drive().folders().forEach(it -> it.spoil(words.word(3).getBytes(UTF_8)));
                 case "resume" -> {

@@ -8,6 +8,7 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.sim.World;
 import dev.decant.sim.campaign.Simulator;
 import dev.decant.sim.check.InvariantChecker;
+import dev.decant.sim.check.RarePaths;
 import dev.decant.sim.check.RecoveryChecks;
 import dev.decant.sim.check.Violation;
 import dev.decant.store.call.NodeCalls;
@@ -63,6 +64,11 @@ public final class Story {
     /** For tests of a check itself, once the story has deployed its cluster. */
     public InvariantChecker checker() {
         return stage.invariantChecker();
+    }
+
+    /** The rare paths that the story has taken so far. */
+    public List<String> pathsTaken() {
+        return RarePaths.all().stream().filter(path -> timesSeen(path) > 0).toList();
     }
 
     private void play(String line) {

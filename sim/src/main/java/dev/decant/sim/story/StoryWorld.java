@@ -22,8 +22,13 @@ record StoryWorld(
         World world, Deployment deployment, InvariantChecker invariantChecker, Client client, WireTraps wire) {
     static final String TABLE = "t";
 
-    private record StoryLimits(int logBacklog, Duration roundRest, Duration epochLength, long bytesInBequests)
-            implements Limits {}
+    private record StoryLimits(int logBacklog, Duration roundRest, Duration epochLength, long bytesInBequests, long sliceBytes)
+            implements Limits {
+        @Override
+        public long chunkBytes() {
+            return Math.min(sliceBytes, Limits.STANDARD.chunkBytes());
+        }
+    }
 
     private record NodeLimits(long logBytes, int leastFileBytes, int pageBytes) implements StoreLimits {}
 
@@ -48,7 +53,8 @@ record StoryWorld(
                 deploy.number("log-backlog", Limits.STANDARD.logBacklog()),
                 deploy.duration("round-rest", Limits.STANDARD.roundRest()),
                 deploy.duration("epoch", Limits.STANDARD.epochLength()),
-                deploy.has("without-bequests") ? 0 : Limits.STANDARD.bytesInBequests());
+                deploy.has("without-bequests") ? 0 : Limits.STANDARD.bytesInBequests(),
+                deploy.number("slice-bytes", (int) Limits.STANDARD.sliceBytes()));
         Deployment deployment = new Deployment(
                 world,
                 new Deployment.Shape(
