@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The files of a local cluster. It starts nothing. */
 final class LocalClusterFiles {
@@ -113,17 +114,24 @@ final class LocalClusterFiles {
     private void writeLink(List<String> nodeAddresses) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(folder.switches().toString()));
         arguments.addAll(nodeAddresses);
-        LaunchOptions launch = new LaunchOptions(folder.config(LINK), jars(), List.of("-XX:MaxDirectMemorySize=1g"));
+        LaunchOptions launch = launch(LINK, List.of("-XX:MaxDirectMemorySize=1g"));
         new ProcessFiles()
                 .command(sizing.link().options(), launch, WanProxy.class.getName(), arguments)
                 .writeTo(launch.folder());
     }
 
     private LaunchOptions rigged(String name, String address) throws IOException {
-        return new LaunchOptions(folder.config(name), jars(), FaultHooks.options(address, folder.switches()));
+        return launch(name, FaultHooks.options(address, folder.switches()));
     }
 
-    private List<Path> jars() throws IOException {
-        return ClassPaths.frozen(ClassPaths.ofDecant(), folder.jars());
+    private LaunchOptions launch(String name, List<String> options) throws IOException {
+        Optional<ClassArchive> archive = ClassArchive.ofThisProcess();
+        if (archive.isEmpty()) {
+            return new LaunchOptions(
+                    folder.config(name), ClassPaths.frozen(ClassPaths.ofDecant(), folder.jars()), options);
+        }
+        List<String> all = new ArrayList<>(options);
+        all.add(archive.get().option());
+        return new LaunchOptions(folder.config(name), archive.get().classPath(), all);
     }
 }
