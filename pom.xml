@@ -39,6 +39,7 @@
     <tests.excludedTags>slow</tests.excludedTags>
     <!-- Most tests end before the optimising compiler could pay for itself. -->
     <tests.compiler>-XX:TieredStopAtLevel=1</tests.compiler>
+    <tests.longRunning/>
     <argLine>${tests.compiler}</argLine>
 
     <archunit.version>1.4.2</archunit.version>
@@ -219,7 +220,7 @@
       <properties>
         <tests.excludedTags>none-of-them</tests.excludedTags>
         <!-- The heap that a test gets on 24 GiB. Left alone, each JVM would fill a quarter of a larger machine. -->
-        <argLine>-Xmx6g -XX:ActiveProcessorCount=${tests.cores} -Djava.io.tmpdir=${env.TMPDIR}</argLine>
+        <argLine>-Xmx6g ${tests.longRunning} -XX:ActiveProcessorCount=${tests.cores} -Djava.io.tmpdir=${env.TMPDIR} -Ddecant.classArchive=${env.DECANT_TEST_CLASSES}</argLine>
       </properties>
       <build>
         <plugins>

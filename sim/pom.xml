@@ -14,7 +14,8 @@
 
   <properties>
     <!-- These tests run for long enough to want the full compiler, but not its deep inlining. Journal 4040. -->
-    <tests.compiler>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:MaxInlineLevel=9 -XX:FreqInlineSize=80 -XX:InlineSmallCode=600</tests.compiler>
+    <tests.longRunning>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:MaxInlineLevel=9 -XX:FreqInlineSize=80 -XX:InlineSmallCode=600</tests.longRunning>
+    <tests.compiler>${tests.longRunning}</tests.compiler>
     <!-- End a chain in Answers.detach, Async.detach or Async.whenEnded. -->
     <ignoredFutures>ERROR</ignoredFutures>
   </properties>

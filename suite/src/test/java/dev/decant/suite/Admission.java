@@ -15,7 +15,7 @@ record Admission(Resources whole, Resources free) {
     private static final double MOST_CLAIMED = 0.8;
     private static final double KEPT_FREE = 0.1;
 
-    /** A running job: what it was expected to need, and what it uses just now. */
+    /** A running job: what it is expected to need, and what it uses just now. Its cores are those of late. */
     record Claim(Resources expected, Resources used) {}
 
     boolean admits(Resources needs, List<Claim> running) {

@@ -4,6 +4,7 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.suite.Admission.Claim;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,17 @@ class AdmissionTest {
     void aJobThatOutgrewItsCostCountsWithWhatItUses() {
         Claim swollen = new Claim(JOB, new Resources(0, 100, 0, 0));
         assertThat(new Admission(LARGE, LARGE).admits(JOB, List.of(swollen))).isFalse();
+    }
+
+    @Test
+    void aJobsClaimOnCoresMovesFromItsCostToWhatItUses() {
+        RecentCores recent = new RecentCores(4);
+        recent.observe(Duration.ofSeconds(2), 2);
+        assertThat(recent.average()).isBetween(3.8, 4.0);
+        recent.observe(Duration.ofSeconds(200), 200);
+        assertThat(recent.average()).isBetween(1.0, 1.1);
+        recent.observe(Duration.ofSeconds(400), 1400);
+        assertThat(recent.average()).isBetween(5.9, 6.0);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.decant.cluster.ClusterFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,21 +28,24 @@ class EverythingIT {
 
     @TestFactory
     Stream<DynamicTest> passes() throws IOException, InterruptedException {
-        try (Stream<Path> earlier = Files.list(Files.createDirectories(LOGS))) {
-            for (Path file : earlier.toList()) {
-                Files.delete(file);
-            }
-        }
-        Map<String, Cost> costs = Cost.read(Path.of("costs.txt"));
-        Choice choice = new Choice(System.getProperty("only", ""));
+        ClusterFolder.delete(LOGS);
+        Files.createDirectories(LOGS);
+        CostsFile costsFile = CostsFile.read(Path.of("costs.txt"));
+        Map<String, Cost> costs = costsFile.costs();
+        String only = System.getProperty("only", "");
+        Choice choice = new Choice(only);
         List<Job> jobs = new ArrayList<>(JavaJobs.in(ROOT, choice, costs::containsKey));
         jobs.addAll(ScenarioJobs.of(choice));
         jobs.addAll(CaseJobs.in(ROOT, choice));
         assertThat(choice.unused()).as("words that are in no test's name").isEmpty();
+        if (jobs.stream().filter(job -> !job.name().startsWith("unit/")).count() >= ArchiveJob.WORTH_IT_FROM_JOBS) {
+            jobs.add(ArchiveJob.of(LOGS));
+        }
 
         Machine machine = new Machine(Integer.getInteger("memoryGiB", Integer.MAX_VALUE));
         Summary summary = new Runner(ROOT, LOGS, costs, machine, MEASURES_DISKS).run(jobs);
         assertThat(summary.outcomes().size()).as("jobs that ended").isEqualTo(jobs.size());
+        costsFile.after(summary.outcomes(), only.isBlank()).write(LOGS.resolve("costs.txt"));
         Files.write(LOGS.resolve("summary.txt"), summary.lines());
         summary.lines().forEach(System.out::println);
         return summary.outcomes().stream().map(each -> DynamicTest.dynamicTest(each.job(), () -> report(each)));

@@ -41,9 +41,10 @@ final class Runner {
 
     Summary run(List<Job> jobs) throws IOException, InterruptedException {
         // What runs alone goes first, when no other job has to be waited for. Unit tests follow, as they fail most
-        // often.
+        // often, and need no archive of classes, which is made beside them.
         jobs.stream()
                 .sorted(Comparator.comparing((Job job) -> job.company() != Company.ALONE)
+                        .thenComparing(job -> !job.name().equals(ArchiveJob.NAME))
                         .thenComparing(job -> !job.name().startsWith("unit/"))
                         .thenComparing(job -> -cost(job).seconds()))
                 .forEach(waiting::add);
@@ -84,7 +85,6 @@ final class Runner {
                 running.remove(job);
                 outcomes.add(outcome);
                 tell(outcome.told());
-                append("costs.txt", outcome.cost().toLine(outcome.job()));
             }
         }
     }
@@ -108,11 +108,8 @@ final class Runner {
         String line = "[%s, %d running, %d waiting, %d bad] %s"
                 .formatted(Summary.minutes(elapsed().toSeconds()), running.size(), waiting.size(), failed, what);
         System.out.println(line);
-        append("progress.txt", line);
-    }
-
-    private void append(String file, String line) throws IOException {
-        Files.writeString(logs.resolve(file), line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        Files.writeString(
+                logs.resolve("progress.txt"), line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 
     /** A Ctrl-C does not reach other sessions by itself. */

@@ -29,12 +29,14 @@ final class RunningJob {
     private final long began = System.nanoTime();
     private Map<Long, ProcessSample> members = Map.of();
     private double cpuSecondsOfTheGone;
+    private final RecentCores recentCores;
     private Resources used = Resources.NONE;
     private Resources most = Resources.NONE;
 
     RunningJob(Job job, Resources expected, Path root, Path logs) throws IOException {
         this.job = job;
         this.expected = expected;
+        recentCores = new RecentCores(expected.cores());
         log = logs.resolve(job.name().replace('/', '-') + ".log");
         folder = Files.createTempDirectory("decant-job-");
         List<String> command =
@@ -46,6 +48,8 @@ final class RunningJob {
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
         builder.environment().put("DECANT_BUILT", "1");
+        builder.environment()
+                .put("DECANT_TEST_CLASSES", ArchiveJob.folderIn(logs).toString());
         builder.environment().put("TMPDIR", folder.toString());
         process = builder.start();
     }
@@ -68,7 +72,7 @@ final class RunningJob {
     }
 
     Admission.Claim claim() {
-        return new Admission.Claim(expected, used);
+        return new Admission.Claim(expected.withCores(recentCores.average()), used);
     }
 
     void observe(List<ProcessSample> all) {
@@ -81,6 +85,12 @@ final class RunningJob {
                 .mapToDouble(ProcessSample::cpuSeconds)
                 .sum();
         members = now;
+        recentCores.observe(
+                age(),
+                cpuSecondsOfTheGone
+                        + now.values().stream()
+                                .mapToDouble(ProcessSample::cpuSeconds)
+                                .sum());
         used = now.values().stream()
                 .map(each -> new Resources(0, each.memoryGiB(), 0, each.threads()))
                 .reduce(Resources.NONE, Resources::plus);
@@ -94,13 +104,10 @@ final class RunningJob {
 
     /** Also ends a job that is still running, as failed. */
     Outcome finish() throws IOException {
-        Verdict verdict = hasEnded()
-                ? job.judge()
-                        .of(
-                                process.exitValue(),
-                                new String(Files.readAllBytes(log), UTF_8)
-                                        .lines()
-                                        .toList())
+        boolean hasEnded = hasEnded();
+        List<String> said = new String(Files.readAllBytes(log), UTF_8).lines().toList();
+        Verdict verdict = hasEnded
+                ? job.judge().of(process.exitValue(), said)
                 : Verdict.of(Status.FAILED, "it seemed to hang, and was killed");
         double seconds = age().toMillis() / 1000.0;
         observe(List.of());
@@ -113,7 +120,8 @@ final class RunningJob {
                 most.memoryGiB(),
                 most.diskGiB() > 0 ? most.diskGiB() : expected.diskGiB(),
                 most.threads());
-        return new Outcome(job.name(), verdict, new Cost(Math.round(seconds), taken), log, folder);
+        String evidence = verdict.failsTheRun() ? Evidence.of(verdict, said, folder) : "";
+        return new Outcome(job.name(), verdict, evidence, new Cost(Math.round(seconds), taken), log, folder);
     }
 
     /** Goes by the environment, since the id of a session that has ended may be another's by now. */

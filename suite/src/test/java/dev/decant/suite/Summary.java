@@ -16,15 +16,23 @@ record Summary(List<Outcome> outcomes, Duration elapsed, Resources machine) {
     /** The worst comes last, where a reader of the log's end finds it. */
     List<String> lines() {
         List<String> lines = new ArrayList<>();
-        lines.add("%d jobs took %s on %.0f cores and %.0f GiB"
-                .formatted(outcomes.size(), minutes(elapsed.toSeconds()), machine.cores(), machine.memoryGiB()));
+        lines.add("%d jobs took %s on %.0f cores and %.0f GiB, and kept %.1f cores busy"
+                .formatted(
+                        outcomes.size(),
+                        minutes(elapsed.toSeconds()),
+                        machine.cores(),
+                        machine.memoryGiB(),
+                        cpuSeconds(outcomes) / Math.max(1, elapsed.toSeconds())));
         outcomes.stream()
                 .collect(groupingBy(each -> each.job().split("/")[0], TreeMap::new, toList()))
                 .forEach((kind, ofKind) -> lines.add(ofKind(kind, ofKind)));
-        outcomes.stream()
+        List<Outcome> notPassed = outcomes.stream()
                 .filter(each -> each.verdict().status() != Verdict.Status.PASSED)
                 .sorted(Comparator.comparing(each -> each.verdict().status()))
-                .forEach(each -> lines.add("*** " + each.told()));
+                .toList();
+        notPassed.forEach(each -> lines.add("*** " + each.told()));
+        // Once more in short, since one failure's evidence could push the others out of the log's end.
+        notPassed.stream().filter(each -> each.verdict().failsTheRun()).forEach(each -> lines.add(each.inOneLine()));
         lines.add(counts(outcomes));
         return lines;
     }
@@ -41,11 +49,15 @@ record Summary(List<Outcome> outcomes, Duration elapsed, Resources machine) {
                         some.size(),
                         minutes(costs.stream().mapToLong(Cost::seconds).sum()),
                         minutes(costs.stream().mapToLong(Cost::seconds).max().orElse(0)),
-                        costs.stream()
-                                .mapToDouble(
-                                        each -> each.seconds() * each.needs().cores())
-                                .sum(),
+                        cpuSeconds(some),
                         counts(some));
+    }
+
+    private static double cpuSeconds(List<Outcome> some) {
+        return some.stream()
+                .map(Outcome::cost)
+                .mapToDouble(each -> each.seconds() * each.needs().cores())
+                .sum();
     }
 
     private static String counts(List<Outcome> some) {
