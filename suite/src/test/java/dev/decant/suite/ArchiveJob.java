@@ -24,7 +24,13 @@ final class ArchiveJob {
                 NAME,
                 Company.USUAL,
                 folder -> List.of("suite/archive-classes", folderIn(logs).toString()),
-                (exitCode, output) ->
-                        exitCode == 0 ? Verdict.of(Status.PASSED, "") : Verdict.missing(exitCode, output));
+                ArchiveJob::judge);
+    }
+
+    /** It is no test. If it fails, the summary says so, and the other jobs only take longer. */
+    private static Verdict judge(int exitCode, List<String> output) {
+        return exitCode == 0
+                ? Verdict.of(Status.PASSED, "")
+                : Verdict.of(Status.EXCUSED, Verdict.missing(exitCode, output).why());
     }
 }

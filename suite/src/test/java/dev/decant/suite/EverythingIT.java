@@ -26,6 +26,12 @@ class EverythingIT {
      */
     private static final boolean MEASURES_DISKS = Boolean.getBoolean("measureDisks");
 
+    /**
+     * Lets the tests begin sooner. Off, since Maven by itself checks as it builds. {@code .ci/run} turns it on, and the
+     * build's own checks off (journal 4041).
+     */
+    private static final boolean LINTS = Boolean.getBoolean("lintAsAJob");
+
     @TestFactory
     Stream<DynamicTest> passes() throws IOException, InterruptedException {
         ClusterFolder.delete(LOGS);
@@ -40,6 +46,9 @@ class EverythingIT {
         assertThat(choice.unused()).as("words that are in no test's name").isEmpty();
         if (jobs.stream().filter(job -> !job.name().startsWith("unit/")).count() >= ArchiveJob.WORTH_IT_FROM_JOBS) {
             jobs.add(ArchiveJob.of(LOGS));
+        }
+        if (LINTS && System.getProperty("quick") == null) {
+            jobs.add(LintJob.of());
         }
 
         Machine machine = new Machine(Integer.getInteger("memoryGiB", Integer.MAX_VALUE));

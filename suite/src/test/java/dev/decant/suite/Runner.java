@@ -40,11 +40,12 @@ final class Runner {
     }
 
     Summary run(List<Job> jobs) throws IOException, InterruptedException {
-        // What runs alone goes first, when no other job has to be waited for. Unit tests follow, as they fail most
-        // often, and need no archive of classes, which is made beside them.
+        // What runs alone goes first, when no other job has to be waited for. The lint and the unit tests follow, as
+        // they fail most often, and need no archive of classes, which is made beside them.
         jobs.stream()
                 .sorted(Comparator.comparing((Job job) -> job.company() != Company.ALONE)
-                        .thenComparing(job -> !job.name().equals(ArchiveJob.NAME))
+                        .thenComparing(
+                                job -> !List.of(ArchiveJob.NAME, LintJob.NAME).contains(job.name()))
                         .thenComparing(job -> !job.name().startsWith("unit/"))
                         .thenComparing(job -> -cost(job).seconds()))
                 .forEach(waiting::add);

@@ -53,6 +53,16 @@ class VerdictsTest {
         check(JavaJobs.judge(exitCode, lines("[INFO] Results:;" + output)), status, why);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0 | [INFO] BUILD SUCCESS                                    | PASSED | ''
+            0 | nothing                                                 | FAILED | no verdict
+            1 | [WARNING] A.java:[7,1] [NullAway];[INFO] BUILD FAILURE | FAILED | A.java
+            """)
+    void ofTheLint(int exitCode, String output, Status status, String why) {
+        check(LintJob.judge(exitCode, lines(output)), status, why);
+    }
+
     private static List<String> lines(String output) {
         return List.of(output.split(";"));
     }
