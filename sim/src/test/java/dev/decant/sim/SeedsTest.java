@@ -28,10 +28,10 @@ class SeedsTest {
      * About one seed in eight, or fewer, takes each of these. Every change of the protocol changes what the seeds play, so
      * 300 of them could miss one by chance. {@link StoriesTest} demands these paths, like all others, of the stories.
      */
-    private static final List<String> SELDOM_TAKEN =
-            Stream.of(Event.ORDER_VOID, Event.SHARD_LOST, Event.SUCCESSOR_VOUCHED_FOR, Event.SEAT_TAKEN_OVER)
-                    .map(Deployment::nameOf)
-                    .toList();
+    private static final List<String> SELDOM_TAKEN = Stream.of(
+                    Event.ORDER_VOID, Event.SHARD_LOST, Event.SUCCESSOR_VOUCHED_FOR, Event.SEAT_TAKEN_OVER)
+            .map(Deployment::nameOf)
+            .toList();
 
     @Test
     void everyPromiseHoldsInAFewRuns() throws Exception {

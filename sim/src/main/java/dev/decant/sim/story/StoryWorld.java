@@ -22,7 +22,8 @@ record StoryWorld(
         World world, Deployment deployment, InvariantChecker invariantChecker, Client client, WireTraps wire) {
     static final String TABLE = "t";
 
-    private record StoryLimits(int logBacklog, Duration roundRest, Duration epochLength, long bytesInBequests, long sliceBytes)
+    private record StoryLimits(
+            int logBacklog, Duration roundRest, Duration epochLength, long bytesInBequests, long sliceBytes)
             implements Limits {
         @Override
         public long chunkBytes() {
