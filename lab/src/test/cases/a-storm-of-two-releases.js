@@ -1,4 +1,4 @@
-// release: 7a7b6a39
+// release: 1827d500
 // cluster: --sites 2 --nodes 3 --shared-ring --servers 2 --movers 1 --node-heap 256 --frugal
 // As all-calls-in-a-storm, halfway through a rolling restart: of each role, every other process runs this release.
 'use strict';

@@ -289,7 +289,7 @@ class ExitCodesTest {
     }
 
     @Test
-    void theStatusNamesFullNodesIfItsServerDoes() {
+    void theStatusNamesFullNodes() {
         String status = "200 {'traffic':{},'placements':[],'sites':[{'name':'east','newsAgeSeconds':0,'processes':[],"
                 + "'rings':[{'name':'hot','nodes':3,'down':[],'catchingUp':[],'failuresToOutage':2%s}]}]}";
         answers("GET /v1/batches", "200 {'batches':[]}");
@@ -298,7 +298,7 @@ class ExitCodesTest {
         assertThat(decant("status").exits(OK).out())
                 .contains("3/3 up", "full: hot-1")
                 .doesNotContain("outage");
-        answers("GET /v1/status", status.formatted(""));
+        answers("GET /v1/status", status.formatted(",'full':[]"));
         assertThat(decant("status").exits(OK).out()).doesNotContain("full");
     }
 
@@ -319,7 +319,7 @@ class ExitCodesTest {
 
         answers("GET /v1/tables/t/moves/m", "200 " + undone + ",'cancellable':false}");
         assertThat(decant("move cancel t m --dry-run").exits(REFUSED).err()).contains("has been undone");
-        answers("GET /v1/tables/t/moves/m", "200 " + undone + "}");
+        answers("GET /v1/tables/t/moves/m", "200 " + undone + ",'cancellable':true}");
         decant("move cancel t m --dry-run").exits(OK);
     }
 

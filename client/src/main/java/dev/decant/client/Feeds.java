@@ -1,7 +1,6 @@
 package dev.decant.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -65,14 +64,11 @@ public final class Feeds {
      * generation, so that a late try does not bring back a feed that has been deleted.
      */
     public Call<Feed> create(String name, String tablePrefix) {
-        record Seen(@Nullable Long generation) {}
+        record Seen(long generation) {}
         Request creation = Request.put("feeds", name).body(Map.of("tablePrefix", tablePrefix));
-        return EarlierServers.orElse(
-                        transport.call(Request.get("feeds").query("generationOf", name), Seen.class),
-                        () -> completedFuture(new Seen(null)))
-                .flatMap(seen -> EarlierServers.orElse(
-                        transport.call(creation.query("generation", seen.generation()), Feed.class),
-                        transport.call(creation, Feed.class)));
+        return transport
+                .call(Request.get("feeds").query("generationOf", name), Seen.class)
+                .flatMap(seen -> transport.call(creation.query("generation", seen.generation()), Feed.class));
     }
 
     public Call<List<Feed>> list() {
@@ -102,7 +98,7 @@ public final class Feeds {
 
     /** Whether or not it exists. It names the feed by its id, so that a late try spares one that was made anew. */
     public Call<Void> delete(String name) {
-        record Named(String name, @Nullable String id) {}
+        record Named(String name, String id) {}
         record All(List<Named> feeds) {}
         return transport
                 .call(Request.get("feeds"), All.class)
@@ -111,9 +107,7 @@ public final class Feeds {
                             .filter(it -> it.name().equals(name))
                             .findFirst()
                             .orElse(new Named(name, "none"));
-                    Request deletion = Request.delete("feeds", name);
-                    return EarlierServers.orElse(
-                            transport.call(deletion.query("id", found.id())), transport.call(deletion));
+                    return transport.call(Request.delete("feeds", name).query("id", found.id()));
                 })
                 .map(done -> {
                     pages.forget(name);

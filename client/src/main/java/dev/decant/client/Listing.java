@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class Listing<T> implements Iterable<T> {
     private final Transport transport;
     private final Request request;
-    private final @Nullable Request forEarlierServers;
     private final String field;
     private final Class<T> type;
     private final int pageSize;
@@ -33,19 +32,12 @@ public final class Listing<T> implements Iterable<T> {
     public record Page<T>(List<T> items, @Nullable String cursor) {}
 
     Listing(Transport transport, Request request, String field, Class<T> type) {
-        this(transport, request, null, field, type, 1_000);
+        this(transport, request, field, type, 1_000);
     }
 
-    private Listing(
-            Transport transport,
-            Request request,
-            @Nullable Request forEarlierServers,
-            String field,
-            Class<T> type,
-            int pageSize) {
+    private Listing(Transport transport, Request request, String field, Class<T> type, int pageSize) {
         this.transport = transport;
         this.request = request;
-        this.forEarlierServers = forEarlierServers;
         this.field = field;
         this.type = type;
         this.pageSize = pageSize;
@@ -53,26 +45,13 @@ public final class Listing<T> implements Iterable<T> {
 
     /** The same listing in pages of at most this many items, up to 1,000. */
     public Listing<T> pageSize(int pageSize) {
-        return new Listing<>(transport, request, forEarlierServers, field, type, pageSize);
-    }
-
-    /** Asks for more about each item, of those servers that know the parameter. During an upgrade that differs from page to page. */
-    Listing<T> withIfKnown(String parameter) {
-        return new Listing<>(transport, request.query(parameter, true), request, field, type, pageSize);
+        return new Listing<>(transport, request, field, type, pageSize);
     }
 
     /** The page at a cursor; the first for null. */
     public Call<Page<T>> page(@Nullable String cursor) {
-        Request plain = forEarlierServers;
-        if (plain == null) {
-            return page(request, cursor);
-        }
-        return EarlierServers.orElse(page(request, cursor), page(plain, cursor));
-    }
-
-    private Call<Page<T>> page(Request asked, @Nullable String cursor) {
         return transport
-                .call(asked.query("limit", pageSize).query("cursor", cursor))
+                .call(request.query("limit", pageSize).query("cursor", cursor))
                 .map(response -> parse(response.body()));
     }
 

@@ -11,12 +11,12 @@ import java.util.stream.Collectors;
  *
  * @param waitingFor what holds it up, in words, or null
  * @param undoable whether its old copy is still there to go back to, or to expire
- * @param cancellable whether a cancel or rollback with an idempotency key would be taken. A server of an earlier release does not say, and then it is {@code undoable}
+ * @param cancellable whether a cancel or rollback with an idempotency key would be taken
  * @param released whether an operator has told this held move to be promoted
  * @param collect the age beyond which it drops deletion markers, or null
  * @param erased whether no node's files hold those markers' keys or their documents any more
  * @param neverErased whether it will not be, as it does not collect, was undone, or had to keep a marker
- * @param sites those that it waits for, which are all but the retired. Null from a server of an earlier release
+ * @param sites those that it waits for, which are all but the retired
  */
 public record Move(
         String id,
@@ -28,7 +28,7 @@ public record Move(
         String waitingFor,
         Progress progress,
         boolean undoable,
-        Boolean cancellable,
+        boolean cancellable,
         String kind,
         boolean hold,
         boolean released,
@@ -43,10 +43,6 @@ public record Move(
         List<Confirmation> timeline,
         List<String> sites) {
 
-    public Move {
-        cancellable = cancellable == null ? undoable : cancellable;
-    }
-
     /** Whether it is a cancel or a rollback, or stands in for one that came too late. */
     public boolean isUndoing() {
         return "cancel".equals(kind) || "rollback".equals(kind) || "replacement".equals(kind);
@@ -54,15 +50,12 @@ public record Move(
 
     /** Whether no server of any site reads the old copy any more. The state says so of the answering site only. */
     public boolean isPromotedEverywhere() {
-        // Every site confirmed the earlier steps, so the timeline names them all, but also those retired since.
-        List<String> needed =
-                sites == null ? timeline.stream().map(Confirmation::site).toList() : sites;
         Set<String> promoted = timeline.stream()
                 .filter(fact -> fact.step() == State.PROMOTED)
                 .map(Confirmation::site)
                 .collect(Collectors.toSet());
         return state.hasReached(State.EXPIRED)
-                || (state == State.PROMOTED && !promoted.isEmpty() && promoted.containsAll(needed));
+                || (state == State.PROMOTED && !promoted.isEmpty() && promoted.containsAll(sites));
     }
 
     /** As far as it goes without an operator, once it is not paused. */

@@ -21,7 +21,7 @@ public record Status(
     /**
      * A ring's storage nodes in one site.
      *
-     * @param full those that refuse writes for want of room. A server of an earlier release names none
+     * @param full those that refuse writes for want of room
      * @param failuresToOutage how many more must fail, at the least, for some documents to lose their quorum
      */
     public record Ring(
@@ -30,11 +30,7 @@ public record Status(
             List<String> down,
             List<String> catchingUp,
             List<String> full,
-            int failuresToOutage) {
-        public Ring {
-            full = full == null ? List.of() : full;
-        }
-    }
+            int failuresToOutage) {}
 
     /**
      * An API server or a mover.

@@ -80,9 +80,10 @@ public final class Tables {
         return Busiest.of(transport, "tables", by, limit);
     }
 
-    /** Like {@link #list(String)}, with each table's {@link Table#bytes}. A server of 0.2.0 leaves those null. */
+    /** Like {@link #list(String)}, with each table's {@link Table#bytes}. */
     public Listing<Table> listWithSizes(@Nullable String prefix) {
-        return list(prefix).withIfKnown("sizes");
+        return new Listing<>(
+                transport, Request.get("tables").query("prefix", prefix).query("sizes", true), "tables", Table.class);
     }
 
     public Listing<Table> list() {

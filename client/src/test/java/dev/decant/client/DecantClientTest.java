@@ -49,26 +49,24 @@ class DecantClientTest {
     }
 
     @Test
-    void aServerThatKnowsNoSizesStillListsItsTables() {
-        server.answers(400, problem("invalid-query")).answers(200, "{\"tables\": [" + TABLE + "]}");
+    void aListingAsksForSizes() {
+        server.answers(200, "{\"tables\": [" + TABLE + "]}");
 
         assertThat(to(server.url()).build().tables().listWithSizes(null).stream()
                         .map(Table::name))
                 .containsExactly("reviews");
-        assertThat(server.heard).extracting(it -> it.line().contains("sizes")).containsExactly(true, false);
+        assertThat(server.heard).extracting(it -> it.line().contains("sizes")).containsExactly(true);
     }
 
     @Test
-    void aServerThatKnowsNoIdsStillDeletesAFeed() {
-        server.answers(200, "{\"feeds\": [{\"name\": \"f\", \"id\": \"7\"}]}")
-                .answers(400, problem("invalid-query"))
-                .answers(200, "{}");
+    void aFeedIsDeletedByItsId() {
+        server.answers(200, "{\"feeds\": [{\"name\": \"f\", \"id\": \"7\"}]}").answers(200, "{}");
 
         to(server.url()).build().feeds().delete("f").execute();
 
         assertThat(server.heard)
                 .extracting(it -> it.line())
-                .containsExactly("GET /v1/feeds", "DELETE /v1/feeds/f?id=7", "DELETE /v1/feeds/f");
+                .containsExactly("GET /v1/feeds", "DELETE /v1/feeds/f?id=7");
     }
 
     @Test
@@ -360,24 +358,6 @@ class DecantClientTest {
                 .extracting(ScriptedServer.Heard::line)
                 .containsExactly(
                         "GET /v1/feeds?generationOf=f", "PUT /v1/feeds/f?generation=4", "PUT /v1/feeds/f?generation=4");
-    }
-
-    @Test
-    void aServerThatKnowsNoGenerationsStillCreatesAFeed() {
-        String created = "{\"name\": \"f\"}";
-        other.answers(400, problem("invalid-query"))
-                .answers(200, created)
-                .answers(200, "{\"generation\": 4}")
-                .answers(400, problem("invalid-query"))
-                .answers(200, created);
-
-        for (int calls = 0; calls < 2; calls++) {
-            assertThat(to(other.url()).build().feeds().create("f", "").execute().name())
-                    .isEqualTo("f");
-        }
-        assertThat(other.heard)
-                .filteredOn(it -> it.line().equals("PUT /v1/feeds/f"))
-                .hasSize(2);
     }
 
     /** Sent again, the delete would be judged after the put. */

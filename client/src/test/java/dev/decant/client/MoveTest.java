@@ -13,7 +13,6 @@ class MoveTest {
             ["east"]         | true
             ["east", "west"] | false
             ["west"]         | false
-            null             | false
             """)
     void aPromotionNeedsEverySiteThatIsNotRetired(String sites, boolean isEverywhere) throws IOException {
         Move move = new ObjectMapper().readValue("""

@@ -196,7 +196,7 @@ public final class AgreementBoard {
         return echoes().thenApply(echoes -> placements().stream()
                 .flatMap(it -> flows(it.name(), List.of(settings.site())))
                 .map(echoes)
-                .anyMatch(echo -> Reason.of(echo.reason, echo.waitingFor) == Reason.BACKLOG));
+                .anyMatch(echo -> Reason.of(echo.reason) == Reason.BACKLOG));
     }
 
     List<Placement> placements() {

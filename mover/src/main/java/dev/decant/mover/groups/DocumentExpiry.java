@@ -218,10 +218,7 @@ public final class DocumentExpiry {
         return Async.forEach(
                 IntStream.range(0, due.keys().size()).boxed().toList(),
                 ROUNDS_AT_ONCE,
-                i -> rooms.ceilingEntry(
-                                due.bytes().isEmpty()
-                                        ? Long.MAX_VALUE
-                                        : due.bytes().get(i))
+                i -> rooms.ceilingEntry(due.bytes().get(i))
                         .getValue()
                         .pass(() -> round.apply(due.keys().get(i))));
     }

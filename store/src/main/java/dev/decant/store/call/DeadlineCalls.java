@@ -33,7 +33,7 @@ public final class DeadlineCalls {
     /**
      * The earliest first.
      *
-     * @param bytes of each one's row. Earlier releases give none
+     * @param bytes of each one's row
      */
     public record DueKeys(
             @Tag(1) List<Key> keys,

@@ -151,12 +151,7 @@ public final class NodeCalls {
             @Tag(3) boolean hasFailed,
             @Tag(4) long bytes,
             @Tag(64) List<Integer> unmet,
-            @Tag(65) boolean isVoting,
+            @Tag(65) boolean votes,
             @Tag(80) boolean isFull,
-            @Tag(85) boolean isFirstRun) {
-        /** Earlier releases say so only by waiting for nothing. */
-        public boolean votes() {
-            return isVoting || waitingFor.isEmpty();
-        }
-    }
+            @Tag(85) boolean isFirstRun) {}
 }

@@ -108,9 +108,7 @@ public final class Peers {
                     AnswerHead head = Tagged.decodeHead(AnswerHead.class, in);
                     if (!head.refusal().isEmpty()) {
                         throw new Unavailable(
-                                Reason.of(head.reason(), head.refusal()),
-                                "node " + to.name() + ": " + head.refusal(),
-                                null);
+                                Reason.of(head.reason()), "node " + to.name() + ": " + head.refusal(), null);
                     }
                     onAnswer.accept(head);
                     return result.apply(head, Tagged.decode(call.answer(), in));

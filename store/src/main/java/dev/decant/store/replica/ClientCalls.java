@@ -59,7 +59,7 @@ final class ClientCalls {
             String why = "storage " + record.shard().storage() + " is not here: its shard is ";
             throw record.state().isSealed()
                     ? new Unavailable(why + "sealed")
-                    : new Unavailable(Reason.NOT_FILLED, why + Reason.NOT_FILLED.words(), null);
+                    : new Unavailable(Reason.NOT_FILLED, why + "not filled", null);
         }
     }
 

@@ -92,7 +92,6 @@ final class Comparisons {
         final Iterator<Trimmed> rest;
         final List<Trimmed> begun = new ArrayList<>();
         final int wholePage = core.limits().pageBytes();
-        boolean heedsBound;
 
         Sweep(Answer<?> sender, Batch batch, Map<Shard, Progress> progress) {
             this.sender = sender;
@@ -127,7 +126,7 @@ final class Comparisons {
             for (int i = 0; i < begun.size() && bytes < wholePage; i++) {
                 Shard shard = begun.get(i).shard();
                 Progress at = resume(begun.get(i));
-                int most = heedsBound ? Math.max(at.pageBytes, wholePage / begun.size()) : wholePage;
+                int most = Math.max(at.pageBytes, wholePage / begun.size());
                 bytes += most;
                 pages.add(links.callAgain(sender, PeerCalls.COMPARE, new PeerCalls.Compare(shard, at.next, most))
                         .thenApply(answer -> new Page(shard, at, answer)));
@@ -160,7 +159,6 @@ final class Comparisons {
         }
 
         void advance(Page page) {
-            heedsBound = page.answer.heedsBound();
             if (page.answer.next().isPresent()) {
                 progress.put(
                         page.shard,

@@ -153,7 +153,7 @@ final class PeerCalls {
     record Compare(
             @Tag(1) Shard shard, @Tag(2) Key from, @Tag(64) int mostBytes) {}
 
-    /** @param heedsBound false from a node of 0.6.0 or before, whose pages are always whole */
+    /** @param heedsBound always true. Without it, a node of release 0.6.0 would compare only one shard at a time */
     record Compared(
             @Tag(1) List<RowHead> heads,
             @Tag(2) Optional<Key> next,

@@ -276,7 +276,7 @@ final class WriteQueue {
     void requireRoom() {
         // A full node that has rebooted serves no read until it has the few rows that it lacks.
         if (!hasRoom(isVoting.getAsBoolean())) {
-            throw new Unavailable(Reason.FULL, Reason.FULL.words(), null);
+            throw new Unavailable(Reason.FULL, "its disk is full", null);
         }
     }
 

@@ -124,7 +124,7 @@ public final class Barriers {
                                     }
                                     throw new Unavailable(
                                             Reason.BACKLOG,
-                                            barrier.to + " to take " + Reason.BACKLOG.words() + " from " + barrier.from,
+                                            barrier.to + " to take a backlog of writes from " + barrier.from,
                                             Async.cause(failure));
                                 })));
     }

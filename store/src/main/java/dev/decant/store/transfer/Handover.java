@@ -222,7 +222,6 @@ final class Handover {
         TransferCalls.AskHeads read = new TransferCalls.AskHeads(
                 keeper,
                 rows.stream().map(Row::key).toList(),
-                false,
                 rows.stream()
                         .filter(Row::isIntact)
                         .map(it -> it.head().fingerprint())

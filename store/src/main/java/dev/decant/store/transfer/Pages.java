@@ -126,7 +126,7 @@ final class Pages {
     static List<RowHead> heads(ReplicaSnapshot snapshot, TransferCalls.AskHeads ask) {
         Workbench.requireFilled(snapshot.shard(ask.shard()));
         Set<Long> checked = new HashSet<>(ask.checked());
-        return snapshot.heads(ask.shard(), ask.keys(), head -> ask.checksAll() || checked.contains(head.fingerprint()));
+        return snapshot.heads(ask.shard(), ask.keys(), head -> checked.contains(head.fingerprint()));
     }
 
     static boolean isDocument(Row row) {

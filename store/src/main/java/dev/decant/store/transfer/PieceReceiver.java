@@ -266,7 +266,7 @@ final class PieceReceiver {
             throw new Unavailable(
                     isFull ? Reason.OTHER : Reason.NEARLY_FULL,
                     "it has no room on its disk, which is %s: %d MiB are free"
-                            .formatted(isFull ? "full" : Reason.NEARLY_FULL.words(), space.freeBytes() >> 20),
+                            .formatted(isFull ? "full" : "nearly full", space.freeBytes() >> 20),
                     null);
         }
     }

@@ -329,14 +329,10 @@ public final class TransferCalls {
             @Tag(4) Lineage keeperHad,
             @Tag(9) String site) {}
 
-    /**
-     * @param checksAll as release 0.6.0 asks
-     * @param checked the fingerprints of the caller's rows. It could mend no other, so no other large one is loaded to be checked
-     */
+    /** @param checked the fingerprints of the caller's rows. It could mend no other, so no other large one is loaded to be checked */
     public record AskHeads(
             @Tag(1) Shard shard,
             @Tag(2) List<Key> keys,
-            @Tag(3) boolean checksAll,
             @Tag(64) List<Long> checked) {}
 
     public record Heads(@Tag(1) LogVector vector, @Tag(2) List<RowHead> heads) {}

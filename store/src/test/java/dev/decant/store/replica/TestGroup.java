@@ -345,7 +345,13 @@ final class TestGroup implements GroupViews {
 
         private byte[] refusal(Throwable failure) {
             PeriodicTask.reportIfBug(TestGroup.this::record, "", failure);
-            return Tagged.encode(new AnswerHead(Async.cause(failure).toString(), Optional.empty()), Call.NOTHING);
+            return Tagged.encode(
+                    new AnswerHead(
+                            Async.cause(failure).toString(),
+                            Optional.empty(),
+                            0,
+                            Unavailable.Reason.of(Async.cause(failure)).code(), 0),
+                    Call.NOTHING);
         }
 
         @Override
