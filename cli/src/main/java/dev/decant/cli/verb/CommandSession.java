@@ -2,6 +2,8 @@ package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.Terminal;
 import dev.decant.client.DecantClient;
+import java.net.URI;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -24,14 +26,32 @@ class CommandSession {
     @ArgGroup(validate = false, heading = "%nConnection:%n")
     private ConnectionOptions connection = new ConnectionOptions();
 
+    private ConnectionOptions.@Nullable Access access;
     private @Nullable DecantClient client;
     private @Nullable Terminal terminal;
 
     final DecantClient client() {
         if (client == null) {
-            client = connection.open(System.getenv());
+            client = access().client().build();
         }
         return client;
+    }
+
+    /** For servers that the cluster itself has named. */
+    final DecantClient clientOf(String site, List<URI> servers) {
+        return access().clientOf(site, servers);
+    }
+
+    final String secret() {
+        return access().secret();
+    }
+
+    /** Read only once, as the token may come from a pipe. */
+    private ConnectionOptions.Access access() {
+        if (access == null) {
+            access = connection.read(System.getenv());
+        }
+        return access;
     }
 
     final Terminal terminal() {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -46,15 +47,48 @@ final class ConnectionOptions {
             @Nullable String token,
             @Nullable String authorities) {}
 
-    DecantClient open(Map<String, String> environment) {
+    /** @param tls null to trust what the JVM does */
+    record Access(
+            List<URI> servers,
+            @Nullable String site,
+            String secret,
+            @Nullable SSLContext tls) {
+        private static final int ATTEMPTS_ELSEWHERE = 3;
+
+        DecantClient.Builder client() {
+            var client = DecantClient.builder().servers(servers).site(site).token(secret);
+            return tls == null ? client : client.tls(tls);
+        }
+
+        /** A user who reaches the cluster through a proxy with TLS must not have the token sent past it in the clear. */
+        DecantClient clientOf(String otherSite, List<URI> its) {
+            if (its.isEmpty()
+                    || (servers.stream().allMatch(Access::isSecure)
+                            && !its.stream().allMatch(Access::isSecure))) {
+                throw ExitCode.UNREACHABLE.because("no safe address of its servers is known: give one with --url");
+            }
+            return client().servers(its)
+                    .site(otherSite)
+                    .attempts(ATTEMPTS_ELSEWHERE)
+                    .build();
+        }
+
+        private static boolean isSecure(URI server) {
+            return server.getScheme().equals("https");
+        }
+    }
+
+    Access read(Map<String, String> environment) {
         try {
             String site = either(this.site, environment.get("DECANT_SITE"));
             Target target = target(environment, site);
-            var client = DecantClient.builder().servers(target.servers()).site(site);
-            client.token(secret(either(token, target.token())));
+            String secret = secret(either(token, target.token()));
             String authorities = either(this.authorities, either(target.authorities(), environment.get("DECANT_CA")));
-            return (authorities == null ? client : client.tls(TrustedCertificates.only(LocalPath.parse(authorities))))
-                    .build();
+            return new Access(
+                    target.servers(),
+                    site,
+                    secret,
+                    authorities == null ? null : TrustedCertificates.only(LocalPath.parse(authorities)));
         } catch (IOException e) {
             throw ExitCode.USAGE.because("cannot read the connection's settings: " + e);
         }

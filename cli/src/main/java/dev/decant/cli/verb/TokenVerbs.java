@@ -10,6 +10,7 @@ import dev.decant.server.api.RequestRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -80,33 +81,23 @@ public final class TokenVerbs {
         session.show(session.client().tokens().list().execute(), TokenVerbs::summary);
     }
 
-    @Command(description = "Revoke a token for good.")
+    @Command(description = "Revoke a token for good, also in sites that are cut off from this one.")
     void revoke(
-            @Parameters(paramLabel = "TOKEN", description = "Its id, or its name.") String which,
+            @Parameters(paramLabel = "TOKEN", description = "Its id, or a name, which revokes all that have it.")
+                    String which,
             @Mixin ChangeSession.Destructive change) {
-        var tokens = change.client().tokens();
-        List<Token> named = tokens.list().execute().stream()
-                .filter(token -> token.id().equals(which) || isValidAs(which, token))
-                .toList();
-        if (named.size() != 1) {
-            throw ExitCode.REFUSED.because(
-                    named.isEmpty() ? "there is no such token" : "several tokens have that name: give its id");
-        }
-        Token token = named.get(0);
-        if (change.proceedsTo("revoke the " + token.role() + " token " + token.name() + " for good")) {
-            change.show(tokens.revoke(token.id()).execute(), TokenVerbs::revocation);
+        Revocation revocation = new Revocation(change, which);
+        String tokens = revocation.find().stream()
+                .map(it -> "the %s token %s (%s)".formatted(it.role(), it.name(), it.id()))
+                .distinct()
+                .collect(Collectors.joining(" and "));
+        if (change.proceedsTo("revoke " + tokens + " for good")) {
+            change.show(revocation.perform(), Revocation.Result::toString);
         }
     }
 
-    private static boolean isValidAs(String name, Token token) {
+    static boolean isValidAs(String name, Token token) {
         return token.name().equals(name) && state(token).equals(VALID);
-    }
-
-    private static String revocation(Token token) {
-        return "Revoked " + token.name()
-                + (token.everywhere()
-                        ? " in every site."
-                        : " here. Some site is out of reach, and accepts it until it hears: revoke it there too.");
     }
 
     private static Columns summary(List<Token> tokens) {

@@ -2,16 +2,17 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.protocol.port.Ports;
 import dev.decant.server.access.FirstToken;
 import dev.decant.server.access.Tokens;
 import dev.decant.sim.World;
+import dev.decant.sim.machine.Machine;
 import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.SimulatedNode;
 import dev.decant.sim.store.Backend;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** Processes that start with one configuration after another, on the simulator's store. */
 class FirstTokenRestartsTest {
     private final World world = World.small(1, List.of("east", "west"));
-    private int runs;
+    private final List<Machine> machines = new ArrayList<>();
 
     @Test
     void takingItOutOnlyOnTheHostsRevokesItToo() {
@@ -93,22 +94,57 @@ class FirstTokenRestartsTest {
         assertThat(admits(tokens, "first")).isTrue();
     }
 
-    /** Expected to fail: a process then sees what it saw before the revocation. */
+    @Test
+    void aProcessThatRunsRefusesItOnceAnotherHasRevokedIt() {
+        Tokens forgotten = start("forgotten", "west", "first");
+        start("one", "east", "first");
+        start("one", "east", null);
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(admits(forgotten, "first")).isFalse();
+    }
+
     @Test
     void aCatalogThatIsPutBackInEverySiteRevivesNone() {
+        revokeAndPutTheCatalogBack(() -> {});
+
+        assertThat(admits(start("one", "east", "first"), "first")).isFalse();
+    }
+
+    @Test
+    void norIfOnlyTheFilesOfAProcessThatStartsLaterRemember() {
+        revokeAndPutTheCatalogBack(() -> machines.forEach(Machine::crash));
+        Tokens withOldFiles = start("one", "east", "first");
+        start("two", "west", null, "first");
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(admits(withOldFiles, "first")).isFalse();
+    }
+
+    /** The guarantees assume that this does not happen. Every disk, file and process is then as it was before the revocation. */
+    @Test
+    void itIsAdmittedAgainIfNothingRemembersItsRevocation() {
+        revokeAndPutTheCatalogBack(() -> machines.forEach(Machine::crash));
+
+        assertThat(admits(start("one", "east", "first"), "first")).isTrue();
+    }
+
+    private void revokeAndPutTheCatalogBack(Runnable justBefore) {
         start("one", "east", "first");
         Map<SimulatedNode, Drive.Copy> copies = new LinkedHashMap<>();
         world.nodes().nodes().forEach(it -> copies.put(it, it.drive().copy()));
+        machines.forEach(Machine::crash);
         start("one", "east", null);
+        justBefore.run();
         copies.forEach(SimulatedNode::putBack);
         copies.keySet().forEach(SimulatedNode::restart);
         world.runFor(Duration.ofMinutes(1));
-
-        assumeFalse(admits(start("one", "east", "first"), "first"), "expected to fail: it is admitted");
     }
 
     private Tokens start(String process, String site, String secret, String... revoked) {
-        Ports ports = world.ports(world.boot("run-" + runs++, site), (event, subject, detail) -> {});
+        Machine machine = world.boot("run-" + machines.size(), site);
+        machines.add(machine);
+        Ports ports = world.ports(machine, (event, subject, detail) -> {});
         String digest = secret == null ? null : Tokens.digestOf(secret);
         FirstToken first = new FirstToken(
                 ports.loop(),

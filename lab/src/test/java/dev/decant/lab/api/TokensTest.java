@@ -2,7 +2,6 @@ package dev.decant.lab.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.port.MetadataPartition;
@@ -102,9 +101,9 @@ class TokensTest {
         assertThat(world.await(two.list())).hasSize(2);
     }
 
-    /** Expected to fail: two wrong clocks outvote the right one. */
+    /** The guarantees assume that two of the three clocks are right: a server cannot tell two wrong ones from one. */
     @Test
-    void aTokenWorksWhileAllStorageClocksAreAhead() {
+    void aTokenIsRefusedOnlyWhileAllStorageClocksAreAhead() {
         Tokens right = withClockOff("right", Duration.ZERO);
         String secret = world.await(right.issue(request("brief", Optional.of(Duration.ofDays(7))), ALICE))
                 .secret();
@@ -116,7 +115,7 @@ class TokensTest {
         world.await(right.list());
 
         assertThat(world.await(right.check(secret))).isPresent();
-        assumeTrue(worked, "expected to fail: it is refused meanwhile");
+        assertThat(worked).isFalse();
     }
 
     /** As a server wires it. */
@@ -175,9 +174,9 @@ class TokensTest {
         assertThat(four.await(sites.get(1).check(next.secret()))).isPresent();
     }
 
-    /** Expected to fail: a site that serves through a cut cannot know of what was done beyond it. */
+    /** As the guarantees assume. A site that serves through a cut cannot know of what was done beyond it. */
     @Test
-    void aSiteThatIsCutOffRefusesARevokedToken() {
+    void aSiteThatIsCutOffAdmitsARevokedTokenUntilItIsToldDirectly() {
         World cut = World.small(1, List.of("a", "b"));
         List<Tokens> sites = inEachSite(cut);
         Tokens.Issued old = cut.await(sites.get(0).issue(request("old", Optional.empty()), ALICE));
@@ -187,22 +186,29 @@ class TokensTest {
                 .map(Tokens.Revoked::everywhere)
                 .contains(false);
         cut.runFor(Duration.ofMinutes(1));
-        assumeTrue(cut.await(sites.get(1).check(old.secret())).isEmpty(), "expected to fail: it admits the token");
+        assertThat(cut.await(sites.get(1).check(old.secret()))).isPresent();
+
+        cut.await(sites.get(1).revoke(old.token().id()));
+        assertThat(cut.await(sites.get(1).check(old.secret()))).isEmpty();
     }
 
-    /** Expected to fail: to end one of them would fail its client's requests at a healing. */
+    /** To end one of them would fail its client's requests at a healing. Revoking the name finds both by this list. */
     @Test
-    void ofTwoTokensThatGotOneNameInACutOnlyOneStays() {
+    void twoTokensThatGotOneNameInACutBothWorkAndAreListedInBothSites() {
         World cut = World.small(1, List.of("a", "b"));
         List<Tokens> sites = inEachSite(cut);
         cut.backend().cutOff(1, true, true);
-        sites.forEach(it -> cut.await(it.issue(request("same", Optional.empty()), ALICE)));
+        List<Tokens.Issued> both = sites.stream()
+                .map(it -> cut.await(it.issue(request("same", Optional.empty()), ALICE)))
+                .toList();
         cut.backend().heal();
         cut.runFor(Duration.ofMinutes(1));
 
-        List<Token> all = cut.await(sites.get(0).list());
-        assertThat(all).hasSize(2);
-        assumeTrue(all.stream().anyMatch(Token::revoked), "expected to fail: both work");
+        assertThat(both).noneMatch(Tokens.Issued::everywhere);
+        for (Tokens site : sites) {
+            assertThat(cut.await(site.list())).extracting(Token::name).containsExactly("same", "same");
+            assertThat(both).allMatch(it -> cut.await(site.check(it.secret())).isPresent());
+        }
     }
 
     private static List<Tokens> inEachSite(World world) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a first token revoked once it has been taken out of a process's configuration, whatever files come later. At its
  * start each process notes in the catalog which one it admits, and revokes any other that it has admitted before.
+ *
+ * <p>While it runs it keeps reading, so that it hears of a later revocation. It also writes again each revocation that it
+ * knows of and the catalog lacks. Otherwise a catalog that is put back in every site would revive the token for old files.
  */
 public final class FirstToken {
     /** A line {@code DIGEST/PROCESS} says that the process has admitted it, and a line {@code DIGEST} that it is revoked. */
@@ -29,6 +33,7 @@ public final class FirstToken {
 
     private static final Logger LOG = LoggerFactory.getLogger("process");
     private static final Duration RETRY_AFTER = Duration.ofMillis(200);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
     private static final int PAGE_LINES = 4096;
     private static final int DIGITS = 64;
 
@@ -36,9 +41,8 @@ public final class FirstToken {
     private final MetadataStore metadata;
     private final String suffix;
     private final @Nullable String digest;
-    private final List<String> revoked;
+    private final Set<String> revoked = new TreeSet<>();
     private boolean isChecked;
-    private boolean isRevoked;
 
     /**
      * @param digest null if the configuration has none
@@ -50,10 +54,10 @@ public final class FirstToken {
         this.metadata = metadata;
         this.suffix = "/" + process;
         this.digest = digest == null ? null : digest.toLowerCase(Locale.ROOT);
-        this.revoked = revoked.stream().map(it -> it.toLowerCase(Locale.ROOT)).toList();
+        revoked.forEach(it -> this.revoked.add(it.toLowerCase(Locale.ROOT)));
     }
 
-    /** Tries until the catalog has answered. From then on the token needs no catalog. */
+    /** Tries until the catalog has answered. From then on the token works without the catalog. */
     public void start() {
         Async.whenEnded(
                 MetadataReads.all((from, limit) -> metadata.read(PARTITION, from, limit), PAGE_LINES)
@@ -64,31 +68,68 @@ public final class FirstToken {
                     if (!isChecked) {
                         Bugs.reportIfBug(failure);
                         loop.after(RETRY_AFTER, this::start);
-                    } else if (isRevoked) {
-                        LOG.warn(
-                                "the first token of this configuration is refused: it was once taken out. Make another");
+                    } else {
+                        warnIfRevoked();
+                        loop.within(LOOK_EVERY, this::look);
                     }
                 });
     }
 
     private CompletableFuture<Void> compareWith(Set<String> keys) {
-        isRevoked = digest != null && (keys.contains(digest) || revoked.contains(digest));
-        List<String> news = new ArrayList<>(keys.stream()
-                .filter(key -> key.startsWith(suffix, DIGITS) && key.length() == DIGITS + suffix.length())
-                .map(key -> key.substring(0, DIGITS))
-                .filter(earlier -> !earlier.equals(digest))
-                .sorted()
-                .toList());
-        news.addAll(revoked);
-        if (digest != null) {
-            news.add(digest + suffix);
+        for (String key : keys) {
+            boolean wasAdmittedHere = key.length() == DIGITS + suffix.length() && key.endsWith(suffix);
+            if (key.length() == DIGITS || (wasAdmittedHere && !key.equals(digest + suffix))) {
+                revoked.add(key.substring(0, DIGITS));
+            }
         }
-        List<MetadataRow> lines = news.stream()
-                .distinct()
-                .filter(key -> !keys.contains(key))
-                .map(key -> new MetadataRow(key, 1, new byte[1]))
-                .toList();
-        return lines.isEmpty() ? CompletableFuture.completedFuture(null) : metadata.write(PARTITION, lines);
+        List<String> wanted = new ArrayList<>(revoked);
+        if (digest != null) {
+            wanted.add(digest + suffix);
+        }
+        wanted.removeIf(keys::contains);
+        return write(wanted);
+    }
+
+    /** It reads single lines, since the whole partition has one for each process of the cluster. */
+    private void look() {
+        Set<String> watched = new TreeSet<>(revoked);
+        if (digest != null) {
+            watched.add(digest);
+        }
+        Async.whenEnded(Async.forEach(List.copyOf(watched), 1, this::lookAt), (looked, failure) -> {
+            if (failure != null) {
+                Bugs.reportIfBug(failure);
+            }
+            loop.within(LOOK_EVERY, this::look);
+        });
+    }
+
+    private CompletableFuture<Void> lookAt(String token) {
+        return metadata.read(PARTITION, token, 1).thenCompose(lines -> {
+            if (lines.isEmpty() || !lines.get(0).key().equals(token)) {
+                return write(revoked.contains(token) ? List.of(token) : List.of());
+            }
+            if (revoked.add(token)) {
+                warnIfRevoked();
+            }
+            return Async.done();
+        });
+    }
+
+    private CompletableFuture<Void> write(List<String> keys) {
+        return keys.isEmpty()
+                ? Async.done()
+                : metadata.write(
+                        PARTITION,
+                        keys.stream()
+                                .map(key -> new MetadataRow(key, 1, new byte[1]))
+                                .toList());
+    }
+
+    private void warnIfRevoked() {
+        if (!stands()) {
+            LOG.warn("the first token of this configuration is refused: it was once taken out. Make another");
+        }
     }
 
     /** A process is not ready before, so that a restart that is over has revoked what it was meant to. */
@@ -101,6 +142,6 @@ public final class FirstToken {
         if (!isChecked) {
             throw new Unavailable("the catalog has not yet said whether the first token was revoked");
         }
-        return !isRevoked;
+        return digest == null || !revoked.contains(digest);
     }
 }

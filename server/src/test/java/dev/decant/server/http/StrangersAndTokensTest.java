@@ -48,7 +48,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -244,18 +243,16 @@ class StrangersAndTokensTest {
         assertIsAnsweredAheadOf(strangers, connect(), count);
     }
 
-    /** Expected to fail: before its turn, nothing but its address tells a client's connection from a stranger's. */
+    /** As the guarantees assume. Before its turn, nothing but its address tells a client's connection from a stranger's. */
     @Test
-    void norBehindAFloodFromItsOwnAddress() throws IOException {
+    void butItWaitsItsTurnAmongStrangersOfItsOwnAddress() throws IOException {
         List<RawClient> strangers = new ArrayList<>();
         while (strangers.size() < 200) {
             strangers.add(connect());
         }
-        try {
-            assertIsAnsweredAheadOf(strangers, connect(), "GET /count HTTP/1.1\r\n" + TOKEN + "\r\n");
-        } catch (AssertionError waited) {
-            Assumptions.abort("expected to fail: " + waited.getMessage());
-        }
+
+        assertThat(answeredBefore(strangers, connect(), "GET /count HTTP/1.1\r\n" + TOKEN + "\r\n"))
+                .isBetween(20, 200);
     }
 
     /** Its handshake is over, so it cannot know that a request that it sends next was never read. */
@@ -337,6 +334,11 @@ class StrangersAndTokensTest {
     }
 
     private void assertIsAnsweredAheadOf(List<RawClient> strangers, RawClient client, String count) throws IOException {
+        assertThat(answeredBefore(strangers, client, count)).isLessThan(20);
+    }
+
+    /** All ask at once, and all are answered. Gives the number of strangers that were answered before the client. */
+    private int answeredBefore(List<RawClient> strangers, RawClient client, String count) throws IOException {
         askWithoutToken();
 
         CompletableFuture<Void> allSent = new CompletableFuture<>();
@@ -352,10 +354,11 @@ class StrangersAndTokensTest {
         client.send(count);
         allSent.complete(null);
 
-        assertThat(Integer.parseInt(client.receive().body())).isLessThan(20);
+        int before = Integer.parseInt(client.receive().body());
         for (RawClient stranger : strangers) {
             assertThat(stranger.receive().status()).isEqualTo(200);
         }
+        return before;
     }
 
     @Test

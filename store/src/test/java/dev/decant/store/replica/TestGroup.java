@@ -350,7 +350,8 @@ final class TestGroup implements GroupViews {
                             Async.cause(failure).toString(),
                             Optional.empty(),
                             0,
-                            Unavailable.Reason.of(Async.cause(failure)).code(), 0),
+                            Unavailable.Reason.of(Async.cause(failure)).code(),
+                            0),
                     Call.NOTHING);
         }
 
