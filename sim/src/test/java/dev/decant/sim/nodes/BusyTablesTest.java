@@ -36,6 +36,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients write a table many times faster than a rate or the nodes' budget lets it move. All times are simulated. */
 class BusyTablesTest {
@@ -112,17 +113,21 @@ class BusyTablesTest {
         expectToEndAmidWrites(ask(role -> role.moves().cancel("t", move.id(), true, "test")));
     }
 
-    /** As a new site's replicas ask for, and one that has missed a fill. */
-    @Test
-    void aShardsCopyBetweenReplicasEndsOnBusyNodes() {
-        create(Writes.END_OF_ONE_PREFIX);
-        world.nodes().nodesOf("hot", 0).forEach(it -> it.workers().budgetTurns(TURN));
+    /**
+     * As a new site's replicas ask for, and one that has missed a fill. With many documents it is the sender that chases the writes.
+     * With two, its first piece covers the shard, and the receiver chases them as it mends that piece.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {DOCUMENTS, 2})
+    void aShardsCopyBetweenReplicasEndsOnBusyNodes(int documents) {
+        create(Writes.END_OF_ONE_PREFIX, documents);
         Storage primary = ask(role -> role.tables().describe("t")).primary().orElseThrow();
         Shard shard = Shard.of(primary, keyOf(0).hash());
         StoreClient client = world.nodes().clientIn(0);
         world.await(client.charters().get());
         List<Holder> holders =
                 world.await(client.quorums().groups().group(shard.group())).candidatesIn("east");
+        world.nodes().node(holders.get(1).node().name()).workers().budgetTurns(TURN);
         var send = new TransferCalls.Send(
                 shard,
                 new TransferCalls.Receivers(shard, List.of(holders.get(1)), 1, 0),
@@ -174,12 +179,16 @@ class BusyTablesTest {
     }
 
     private void create(Writes where) {
+        create(where, DOCUMENTS);
+    }
+
+    private void create(Writes where, int documents) {
         writes = where;
         world.runFor(ofSeconds(15));
         ask(role ->
                 role.tables().create(TABLE, new TableRequest("hot", 4, where.separator, 0), Optional.empty(), "test"));
         world.runFor(ofSeconds(5));
-        write(DOCUMENTS);
+        write(documents);
     }
 
     /** Returns five seconds later. */
