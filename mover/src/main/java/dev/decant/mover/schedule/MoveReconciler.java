@@ -17,7 +17,6 @@ import dev.decant.protocol.move.MoveTask;
 import dev.decant.protocol.move.NextAction;
 import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.move.ViewChangeAnnouncer;
-import dev.decant.protocol.move.WaitingCollection;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
@@ -238,10 +237,7 @@ public final class MoveReconciler {
         return Stream.concat(
                         facts.driven().stream()
                                 .map(it -> new MoveTask(
-                                        facts,
-                                        it,
-                                        WaitingCollection.amend(
-                                                machine.next(it, circumstancesOf(it.top(), over)), it, all, machine))),
+                                        facts, it, machine.next(it, circumstancesOf(it.top(), all, over)))),
                         facts.lackingDeletion().stream()
                                 .map(it -> new MoveTask(facts, it, new NextAction.RecoverDeletion())))
                 .filter(task -> !(task.action() instanceof NextAction.Finished))
@@ -252,13 +248,16 @@ public final class MoveReconciler {
                 .toList();
     }
 
-    private Circumstances circumstancesOf(OrderState top, Set<OrderRank> over) {
+    private Circumstances circumstancesOf(OrderState top, TableFacts all, Set<OrderRank> over) {
         return new Circumstances(
                 loop.wallMicros(),
                 over,
                 background.isAnySiteHeld(),
                 batches.isCancelled(top.order()),
-                batches.isLeftBehind(top));
+                batches.isLeftBehind(top),
+                all.incarnationOf(top.rank())
+                        .map(TableIncarnation::top)
+                        .filter(it -> it.rank().isAbove(top.rank())));
     }
 
     private static int urgency(NextAction action) {

@@ -2,27 +2,18 @@ package dev.decant.protocol.move;
 
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
-import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
 
 /**
  * A collection stays queued until the table has no other copy, since such a copy would keep the documents whose deletions the table
  * forgets. Only an order's last steps purge copies, so movers go on with the order below the collection meanwhile.
  */
-public final class WaitingCollection {
+final class WaitingCollection {
     private WaitingCollection() {}
 
-    /**
-     * What becomes of the state machine's next action, if that is for the order below a waiting collection. Any other is left as it is.
-     *
-     * @param all the table's facts, with the collection
-     */
-    public static NextAction amend(NextAction next, TableIncarnation driven, TableFacts all, MoveStateMachine machine) {
+    /** What becomes of the next action of the order below a waiting collection. */
+    static NextAction amend(NextAction next, TableIncarnation driven, OrderState collection, MoveStateMachine machine) {
         OrderState order = driven.top();
-        OrderState collection = all.incarnationOf(order.rank()).orElseThrow().top();
-        if (collection.rank().equals(order.rank())) {
-            return next;
-        }
         // The two were ordered at once, and the collection has won. So the table must not go where the loser wanted it.
         if (!order.reached(Step.PROMOTED)
                 && driven.primary().filter(it -> !order.order().targets(it)).isPresent()) {
@@ -30,7 +21,7 @@ public final class WaitingCollection {
         }
         // A batch tidies up only the table's latest order.
         if (next instanceof NextAction.TidyUp tidying) {
-            return amend(tidying.due(), driven, all, machine);
+            return amend(tidying.due(), driven, collection, machine);
         }
         // Only the top order prunes and closes, and the table is not finished while the collection waits.
         return next instanceof NextAction.Prune
