@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.decant.protocol.ProtocolLimits;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -79,6 +80,11 @@ public final class SiteCounts {
             lastKnownNanos = loop.nanos();
             return now;
         });
+    }
+
+    /** What a backup's cells are saved by. */
+    public CompletableFuture<SavedCell.Saving> saving() {
+        return now().thenApply(now -> new SavedCell.Saving(now, ports.level().hasReached(FormatLevel.V4)));
     }
 
     /** A deadline that this site's count does not reach for at least so long. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.decant.protocol.rounds.SavedCell;
-import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.row.Row;
 import dev.decant.server.json.Json;
 import io.netty.buffer.ByteBuf;
@@ -43,9 +42,9 @@ final class DocumentJsonWriter {
     }
 
     /** The document as one string, in which even the spaces around it survive any JSON parser. */
-    DocumentJsonWriter addVersionAndText(Row row, Optional<SiteCounts.Now> now) {
+    DocumentJsonWriter addVersionAndText(Row row, Optional<SavedCell.Saving> saving) {
         addVersion(row.shownVersion().toString()).add(",\"doc\":").addText(new String(row.text(), UTF_8));
-        SavedCell.of(row, now)
+        SavedCell.of(row, saving)
                 .ifPresent(cell -> add(",\"cell\":\"").add(cell.toText()).add("\""));
         return this;
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.PrefixQuery;
+import dev.decant.protocol.rounds.SavedCell;
 import dev.decant.protocol.rounds.SiteCounts;
 import dev.decant.protocol.row.Amendments;
 import dev.decant.protocol.row.HashRange;
@@ -144,23 +145,23 @@ public final class ScanRoutes implements RouteGroup {
     private CompletableFuture<Reply> render(
             ApiCall call, Documents.Scanned scanned, boolean exact, Cursors cursors, String next) {
         List<Row> rows = scanned.page().rows();
-        CompletableFuture<Optional<SiteCounts.Now>> counted =
+        CompletableFuture<Optional<SavedCell.Saving>> counted =
                 exact && rows.stream().anyMatch(it -> !it.deadline().equals(Amendments.Deadline.NONE))
-                        ? counts.now().thenApply(Optional::of)
+                        ? counts.saving().thenApply(Optional::of)
                         : completedFuture(Optional.empty());
-        return counted.thenCompose(now -> renderer.reply(
+        return counted.thenCompose(saving -> renderer.reply(
                 call,
                 rows.stream().mapToLong(Renderer::workOf).sum(),
-                () -> render(scanned, exact, cursors, next, now)));
+                () -> render(scanned, exact, cursors, next, saving)));
     }
 
     private static Reply render(
-            Documents.Scanned scanned, boolean exact, Cursors cursors, String next, Optional<SiteCounts.Now> now) {
+            Documents.Scanned scanned, boolean exact, Cursors cursors, String next, Optional<SavedCell.Saving> saving) {
         DocumentJsonWriter answer = new DocumentJsonWriter().add("{\"docs\":[");
         String comma = "";
         for (Row row : scanned.page().rows()) {
             answer.add(comma).add("{\"key\":").addText(row.key().text()).add(",");
-            (exact ? answer.addVersionAndText(row, now) : answer.addVersionAndDocument(row)).add("}");
+            (exact ? answer.addVersionAndText(row, saving) : answer.addVersionAndDocument(row)).add("}");
             comma = ",";
         }
         String cursor = scanned.rest().isEmpty() ? null : cursors.seal(next);
