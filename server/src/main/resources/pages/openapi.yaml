@@ -112,6 +112,8 @@ paths:
       summary: Reserve a version for one put, patch or delete, so that all its tries are one write
       description: It changes nothing. The write begins with this call, so ask anew for each write.
       x-role: writer
+      parameters:
+        - {name: digest, in: query, schema: {$ref: "#/components/schemas/WriteDigest"}}
       responses:
         "200":
           description: To be sent with every try, to any server of this site.
@@ -190,6 +192,7 @@ paths:
                       doc: {oneOf: [{$ref: "#/components/schemas/Document"}, {type: string}], description: "An object for a put or patch. For a restore, a string as an `exact` scan gave it."}
                       version: {$ref: "#/components/schemas/Version", description: Only for a restore.}
                       reservation: {$ref: "#/components/schemas/Reservation", description: "For a put, patch or delete, with `reserved`."}
+                      digest: {$ref: "#/components/schemas/WriteDigest", description: Only for a reserve.}
                       ifMatch: {type: string, description: "As `If-Match`, but a bare version, or `*`."}
                       ifNoneMatch: {enum: ["*"], description: Only for a put.}
                       ttl: {$ref: "#/components/schemas/Duration", description: Only for a put.}
@@ -1355,6 +1358,7 @@ components:
   schemas:
     Document: {type: object, additionalProperties: true}
     Version: {type: string, description: "Versions of one key compare as plain strings, and the greater wins."}
+    WriteDigest: {type: string, pattern: "^[0-9a-f]{64}$", description: "Binds a reservation to one write, so that any other gets `409 reservation-reused`. It is the SHA-256 of the line `OP IF-MATCH IF-NONE-MATCH TTL`, a line feed, and the document's bytes. OP is `put`, `patch` or `delete`, a version is bare, TTL is in milliseconds, and `-` stands for what is absent."}
     Reservation: {type: string, description: "A version that a server has chosen and signed, for one key of one table in one site. For a conditional write or a patch it is good for at least ten minutes, and for a plain write for ever, unless a move collects the deletions of its time."}
     TableId: {type: string, description: Tells a table from others that have had its name. No move changes it.}
     Feed: {type: object, required: [name, id, tablePrefix], properties: {name: {type: string}, id: {type: string}, tablePrefix: {type: string}}}
@@ -1649,7 +1653,7 @@ components:
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
         - {const: version-collected, title: "409", description: "A restore gave an absent key a version from a time whose deletions the table has collected."}
         - {const: reservation-overtaken, title: "412", description: "The key was written after a reservation of the batch, so this op would be out of order."}
-        - {const: reservation-reused, title: "409", description: Another conditional write or patch has had this reservation.}
+        - {const: reservation-reused, title: "409", description: "The reservation has the digest of another write, or another conditional write or patch has had it."}
         - {const: no-greater-version, title: "409", description: The table's `versionFloor` has left no room for a write.}
         - {const: table-not-ready, title: "409", description: It is still being created.}
         - {const: table-deleted, title: "409", description: "The table that this idempotency key created, found or moved has been deleted."}

@@ -134,7 +134,7 @@ public final class Documents {
     private Call<String> write(String key, Request request, WriteOptions options) {
         Request reserve = Request.post("tables", table, "reservations", key).query("tableId", tableId);
         Request write = options.applyTo(request.query("tableId", tableId));
-        return new Writes(transport.about(table, key)).single(reserve, write);
+        return new Writes(transport.about(table, key)).single(reserve, write, () -> options.digestOf(write));
     }
 
     private static Document document(String key, HttpResponse<byte[]> response) {

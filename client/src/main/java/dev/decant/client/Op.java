@@ -132,8 +132,17 @@ public record Op(
         return new Op(op, table, tableId, key, version, json, reservation, ifMatch, ifNoneMatch, ttl, written, cell);
     }
 
-    Op toReserve() {
-        return new Op("reserve", table, tableId, key, null, null, null);
+    /** A batch stores a document without the white space around it. Null for a ttl that only the server can read. */
+    @Nullable
+    String digest() {
+        return ttl != null && !ttl.matches("[1-9][0-9]*ms")
+                ? null
+                : WriteDigests.of(
+                        op.equals("put-oversize") ? "put" : op,
+                        ifMatch,
+                        ifNoneMatch,
+                        ttl,
+                        json == null || op.equals("delete") ? new byte[0] : json.trim().getBytes(UTF_8));
     }
 
     Op reserved(String text) {

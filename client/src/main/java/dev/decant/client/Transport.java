@@ -37,16 +37,18 @@ final class Transport {
     private final HttpSender wire;
     private final ServerRotation rotation;
     private final int attempts;
+    private final WriteDigests digests;
 
     private final @Nullable Subject subject;
 
     private record Subject(String table, String key) {}
 
     Transport(HttpSender wire, ServerRotation rotation, int attempts) {
-        this(wire, rotation, attempts, null);
+        this(wire, rotation, attempts, new WriteDigests(), null);
     }
 
-    private Transport(HttpSender wire, ServerRotation rotation, int attempts, @Nullable Subject subject) {
+    private Transport(HttpSender wire, ServerRotation rotation, int attempts, WriteDigests digests, @Nullable Subject subject) {
+        this.digests = digests;
         this.subject = subject;
         this.wire = wire;
         this.rotation = rotation;
@@ -71,7 +73,11 @@ final class Transport {
 
     /** For requests about one document, whose first try goes beside its replicas. */
     Transport about(String table, String key) {
-        return new Transport(wire, rotation, attempts, new Subject(table, key));
+        return new Transport(wire, rotation, attempts, digests, new Subject(table, key));
+    }
+
+    WriteDigests digests() {
+        return digests;
     }
 
     boolean retries() {

@@ -1,8 +1,10 @@
 package dev.decant.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A write's condition, and a put's time to live. A condition holds among the requests of one site, and not between sites. */
@@ -29,6 +31,15 @@ public record WriteOptions(
 
     public WriteOptions andTtl(Duration life) {
         return new WriteOptions(version, onlyIfAbsent, requireNonNull(life));
+    }
+
+    String digestOf(Request write) {
+        return WriteDigests.of(
+                write.method().toLowerCase(Locale.ROOT),
+                version,
+                onlyIfAbsent ? "*" : null,
+                Request.spell(ttl),
+                requireNonNullElse(write.content(), new byte[0]));
     }
 
     Request applyTo(Request write) {

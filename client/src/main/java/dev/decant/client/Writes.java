@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.client.DecantException.Unanswered;
 import dev.decant.client.Request.Effect;
+import dev.decant.client.Reservations.Reserved;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,24 +26,16 @@ import org.jspecify.annotations.Nullable;
 record Writes(Transport transport) {
     private record Written(String version) {}
 
-    private record Reserved(
-            int status,
-            String code,
-            String detail,
-            @Nullable String reservation) {}
-
-    private record Reservations(List<Reserved> results) {}
-
     private record Ops(List<Op> ops) {}
 
     private record Results(List<Op.Result> results) {}
 
     /** Gives the version. */
-    Call<String> single(Request reserve, Request write) {
-        Call<Written> reserved = transport
-                .call(reserve.with(Effect.NONE), Reserved.class)
+    Call<String> single(Request reserve, Request write, Supplier<String> digest) {
+        Call<Written> reserved = new Reservations(transport)
+                .forOne(reserve, digest)
                 .flatMap(it -> transport.call(
-                        write.query("reservation", requireNonNull(it.reservation()))
+                        write.query("reservation", it)
                                 .with(Effect.RESERVED),
                         Written.class));
         return orElseOnce(reserved, transport.call(write.with(Effect.UNREPEATABLE), Written.class))
@@ -175,11 +169,9 @@ record Writes(Transport transport) {
         if (ops.stream().noneMatch(Op::lacksReservation)) {
             return send(ops, Effect.RESERVED);
         }
-        List<Op> reserves =
-                ops.stream().filter(Op::lacksReservation).map(Op::toReserve).toList();
-        Call<List<Op.Result>> reserved = transport
-                .call(request(reserves, Effect.NONE), Reservations.class)
-                .flatMap(it -> sendReserved(ops, it.results().iterator()));
+        Call<List<Op.Result>> reserved = new Reservations(transport)
+                .forEach(ops.stream().filter(Op::lacksReservation).toList())
+                .flatMap(it -> sendReserved(ops, it.iterator()));
         return isRetry(ops) ? reserved : orElseOnce(reserved, send(ops, Effect.UNREPEATABLE));
     }
 
@@ -243,7 +235,7 @@ record Writes(Transport transport) {
 
     private static Request request(List<Op> ops, Effect effect) {
         return Request.post("batch")
-                .query("reserved", (effect == Effect.RESERVED || effect == Effect.NONE) ? true : null)
+                .query("reserved", effect == Effect.RESERVED ? true : null)
                 .query("oversize", ops.stream().anyMatch(Op::needsOversizeBatch) ? true : null)
                 .body(new Ops(ops))
                 .with(effect);

@@ -40,6 +40,11 @@ public final class RequestRefused extends RuntimeException {
                 Kind.NOT_FOUND, "table-not-found", "there is no table " + table + ", or it is not ready yet");
     }
 
+    public static RequestRefused reservationReused() {
+        return new RequestRefused(
+                Kind.CONFLICT, "reservation-reused", "another request has had this reservation: take a new one");
+    }
+
     public static RequestRefused noDocument() {
         return new RequestRefused(Kind.NOT_FOUND, "document-not-found", "the table has no document with this key");
     }

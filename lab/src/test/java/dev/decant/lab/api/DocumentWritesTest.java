@@ -38,6 +38,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.api.DocumentWrites;
+import dev.decant.server.api.WriteDigest;
 import dev.decant.server.api.WriteOrder;
 import dev.decant.server.api.WriteRequest;
 import dev.decant.server.http.Caller;
@@ -190,14 +191,60 @@ class DocumentWritesTest {
     }
 
     @Test
-    void aPlainWriteWithAUsedReservationIsRefused() {
+    void aReservationWithADigestIsRefusedForEveryOtherWrite() {
+        List<WriteRequest> all = List.of(
+                WriteRequest.plain(DOCUMENT),
+                WriteRequest.plain("{ }".getBytes(UTF_8)),
+                new WriteRequest(Change.Kind.PUT, Condition.ALWAYS, DOCUMENT, Optional.of(Duration.ofDays(1))),
+                new WriteRequest(Change.Kind.PUT, Condition.PRESENT, DOCUMENT, Optional.empty()),
+                new WriteRequest(Change.Kind.PATCH, Condition.ALWAYS, DOCUMENT, Optional.empty()),
+                WriteRequest.plain(null),
+                new WriteRequest(Change.Kind.PUT, Condition.ABSENT, DOCUMENT, Optional.empty()));
+        for (WriteRequest own : all) {
+            String reservation = reserveFor(own);
+            String version = write(one, own, reservation);
+
+            for (WriteRequest other : all.stream().filter(it -> !it.equals(own)).toList()) {
+                assertThatThrownBy(() -> write(two, other, reservation))
+                        .hasMessageContaining("another request has had this reservation");
+            }
+            assertThat(write(two, own, reservation)).isEqualTo(version);
+            assertThat(world.await(two.documents().row(TABLE, KEY)).orElseThrow().shownVersion())
+                    .hasToString(version);
+        }
+    }
+
+    @Test
+    void aReservationsDigestCanBeNeitherCutOffNorReplaced() {
+        WriteRequest delete = WriteRequest.plain(null);
+        String ofAPut = reserveFor(WriteRequest.plain(DOCUMENT)).substring(0, 48);
+
+        for (String forged : List.of(ofAPut, ofAPut + reserveFor(delete).substring(48))) {
+            assertThatThrownBy(() -> write(two, delete, forged)).hasMessageContaining("give a reservation just as");
+        }
+    }
+
+    /** To refuse the second, every plain write would need a ballot. */
+    @Test
+    void twoPlainWritesWithOneReservationAndNoDigestAreTwoWrites() {
         String reservation = world.await(reserve(two));
-        put(two, reservation);
+        Version put = put(two, reservation);
 
-        Throwable refusal = catchThrowable(() -> world.await(two.write(TABLE, KEY, null, reservation, () -> true)));
+        Version deletion = world.await(two.write(TABLE, KEY, null, reservation, () -> true));
 
-        assumeTrue(refusal != null, "expected to fail: nothing records a plain write's reservation");
-        assertThat(refusal).hasMessageContaining("another request has had this reservation");
+        assertThat(deletion).isNotEqualTo(put);
+        assertThat(world.await(two.documents().row(TABLE, KEY)).orElseThrow().version())
+                .isEqualTo(Collections.max(List.of(put, deletion)));
+    }
+
+    private String reserveFor(WriteRequest write) {
+        return world.await(two.documents()
+                .reserve(TABLE, KEY, 0)
+                .thenCompose(it -> two.sign(it, Optional.of(WriteDigest.of(write)))));
+    }
+
+    private String write(DocumentWrites server, WriteRequest write, String reservation) {
+        return world.await(server.write(TABLE, KEY, write, reservation, () -> true, new WriteOrder()));
     }
 
     @Test
@@ -364,7 +411,7 @@ class DocumentWritesTest {
             for (long latest = 0; batch.size() < 4; ) {
                 Documents.Reservation next = world.await(reserver.documents().reserve(TABLE, KEY, latest));
                 latest = next.version().micros();
-                batch.put(world.await(reserver.sign(next)), kinds.get(random.nextInt(kinds.size())));
+                batch.put(world.await(reserver.sign(next, Optional.empty())), kinds.get(random.nextInt(kinds.size())));
             }
 
             List<List<String>> atOnce = world.await(Async.map(List.of(one, two), server -> send(server, batch)));
@@ -693,11 +740,11 @@ class DocumentWritesTest {
                 server.role().rounds(),
                 server.role().counts(),
                 new ReservationSecrets(
-                        ports.loop(), ports.metadata(), ports.loop().random()));
+                        ports.loop(), ports.metadata(), ports.loop().random()), ports.level());
     }
 
     private static CompletableFuture<String> reserve(DocumentWrites writes) {
-        return writes.documents().reserve(TABLE, KEY, 0).thenCompose(writes::sign);
+        return writes.documents().reserve(TABLE, KEY, 0).thenCompose(it -> writes.sign(it, Optional.empty()));
     }
 
     private Version put(DocumentWrites writes, String reservation) {

@@ -45,6 +45,28 @@ abstract class RoundCases {
     }
 
     @Test
+    void aReservationWithADigestTakesOnlyThatWrite() {
+        String table = sites.create("digests", 1);
+        String reserve = "/v1/tables/" + table + "/reservations/k?digest=";
+        // Of "put - * 60000", a line feed and "{}".
+        String digest = "d9f21fe306a4757abeb44fca7c2a785630fca4e7f74b4f7bbafc5f2a381c9277";
+        String path = doc(table, "k") + "?reservation="
+                + api.post(reserve + digest, "").expect(200).get("reservation").asText();
+
+        send("PUT", path + "&ttl=1m", "{}").expect(409, "reservation-reused");
+        send("PUT", path + "&ttl=1m", "{}", "If-None-Match", "*").expect(200);
+        send("DELETE", path, "").expect(409, "reservation-reused");
+        api.get(doc(table, "k")).expect(200);
+        api.post(reserve + digest.substring(1), "").expect(400, "invalid-digest");
+
+        assertThat(sites.cluster()
+                        .client(sites.cluster().sites().get(0))
+                        .batch(List.of(Op.put(table, "j", " {\"\u00e9\": \"\ud83d\ude00\"}\n")))
+                        .execute())
+                .allMatch(Op.Result::succeeded);
+    }
+
+    @Test
     void aConditionDecidesOnceForAllTries() {
         String table = sites.create("conditions", 2);
         String path = doc(table, "k");

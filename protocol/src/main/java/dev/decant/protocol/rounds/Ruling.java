@@ -43,10 +43,7 @@ public record Ruling(RequestId request, Kind kind, String version) {
 
     Ruling requireFor(RequestId asked) {
         if (asked.content() != request.content()) {
-            throw new RequestRefused(
-                    RequestRefused.Kind.CONFLICT,
-                    "reservation-reused",
-                    "another request has had this reservation: take a new one");
+            throw RequestRefused.reservationReused();
         }
         return this;
     }

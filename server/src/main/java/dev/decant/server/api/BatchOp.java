@@ -28,6 +28,7 @@ record BatchOp(
         WriteRequest write,
         RestoreRequest restore,
         String reservation,
+        WriteDigest digest,
         DocumentVersion atLeast,
         Problem problem) {
     static final int MOST = 1000;
@@ -53,6 +54,7 @@ record BatchOp(
             "doc",
             "version",
             "reservation",
+            WriteDigest.NAME,
             "ifMatch",
             "ifNoneMatch",
             "ttl",
@@ -113,7 +115,7 @@ record BatchOp(
             try {
                 ops.add(fields.check(call, reserved));
             } catch (Problem problem) {
-                ops.add(new BatchOp(null, null, null, null, null, null, null, problem));
+                ops.add(new BatchOp(null, null, null, null, null, null, null, null, problem));
             }
         }
         return ops;
@@ -131,6 +133,7 @@ record BatchOp(
         private @Nullable String tableId;
         private @Nullable String version;
         private @Nullable String reservation;
+        private @Nullable String digest;
         private @Nullable String ifMatch;
         private @Nullable String ifNoneMatch;
         private @Nullable String ttl;
@@ -158,6 +161,7 @@ record BatchOp(
                     case "key" -> key = text(body, json);
                     case "version" -> version = text(body, json);
                     case "reservation" -> reservation = text(body, json);
+                    case WriteDigest.NAME -> digest = text(body, json);
                     case "ifMatch" -> ifMatch = text(body, json);
                     case "ifNoneMatch" -> ifNoneMatch = text(body, json);
                     case "ttl" -> ttl = text(body, json);
@@ -193,10 +197,11 @@ record BatchOp(
             boolean writes = hasText || kind == Kind.DELETE;
             if ((!writes && (ifMatch != null || ifNoneMatch != null || ttl != null))
                     || (cell != null && !restores)
+                    || (digest != null && kind != Kind.RESERVE)
                     || (atLeast != null && kind != Kind.GET)) {
                 throw Problem.invalid(
                         "invalid-op",
-                        "only a put, patch or delete takes a condition or a ttl, only a get atLeast, and only a restore a cell");
+                        "only a put, patch or delete takes a condition or a ttl, only a get atLeast, only a reserve a digest, and only a restore a cell");
             }
             if (hasOtherField || (doc != null && !hasText && !restores) || (version != null) != restores) {
                 throw Problem.invalid(
@@ -233,6 +238,7 @@ record BatchOp(
                             : null,
                     restores ? RestoreRequest.of(checked, version, doc, cell) : null,
                     reservation,
+                    digest == null ? null : WriteDigest.parse(digest),
                     atLeast == null ? null : InputValidation.version(atLeast),
                     null);
         }

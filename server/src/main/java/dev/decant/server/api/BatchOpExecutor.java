@@ -71,6 +71,7 @@ final class BatchOpExecutor {
     /** The positions of each key's plain writes that have reservations. */
     private final Map<Name, NavigableSet<Integer>> reservedWrites = new HashMap<>();
 
+    private Optional<CompletableFuture<Void>> digestsTaken = Optional.empty();
     private int written;
     private int gets = FIRST_GETS;
     private long bytesRead;
@@ -229,14 +230,20 @@ final class BatchOpExecutor {
     /** Above the batch's earlier reservations for the key, so that their writes apply in order. */
     private CompletableFuture<Result> reserve(BatchOp op) {
         long latest = Math.max(orderOf(op).latestMicros(), reserved.getOrDefault(Name.of(op), 0L));
-        return documents
-                .reserve(op.table(), op.key(), latest)
+        return (op.digest() == null ? Async.done() : digestsTaken())
+                .thenCompose(taken -> documents.reserve(op.table(), op.key(), latest))
                 .thenCompose(reservation -> {
                     reserved.put(Name.of(op), reservation.version().micros());
-                    return writes.sign(reservation);
+                    return writes.sign(reservation, Optional.ofNullable(op.digest()));
                 })
                 .thenApply(text -> new Result(
                         200, json -> json.add("\"reservation\":\"").add(text).add("\"")));
+    }
+
+    /** Asked once for the batch, as a refusal reads the catalog. */
+    private CompletableFuture<Void> digestsTaken() {
+        digestsTaken = digestsTaken.or(() -> Optional.of(writes.requireDigestsTaken()));
+        return digestsTaken.orElseThrow();
     }
 
     private WriteOrder orderOf(BatchOp op) {

@@ -9,6 +9,7 @@ import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.support.Async;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
 import dev.decant.server.http.Problem;
@@ -50,7 +51,7 @@ public record DocumentRoutes(
         writing(routes.delete(PATH, Role.WRITER, hints.addedTo(this::delete)))
                 .withQuery(InputValidation.TABLE_ID, RESERVATION);
         routes.post("/v1/tables/{table}/reservations/{key+}", Role.WRITER, this::reserve)
-                .withQuery(InputValidation.TABLE_ID)
+                .withQuery(InputValidation.TABLE_ID, WriteDigest.NAME)
                 .withoutBody()
                 .actingOnEveryRepeat()
                 .in(Lane.DOCUMENT);
@@ -134,9 +135,12 @@ public record DocumentRoutes(
     }
 
     private CompletableFuture<Reply> reserve(ApiCall call) {
-        return documents
-                .reserve(InputValidation.table(call), InputValidation.key(call.path("key")), 0)
-                .thenCompose(writes::sign)
+        TableRef table = InputValidation.table(call);
+        Key key = InputValidation.key(call.path("key"));
+        Optional<WriteDigest> digest = call.query(WriteDigest.NAME).map(WriteDigest::parse);
+        return (digest.isPresent() ? writes.requireDigestsTaken() : Async.done())
+                .thenCompose(taken -> documents.reserve(table, key, 0))
+                .thenCompose(reservation -> writes.sign(reservation, digest))
                 .thenApply(text -> Reply.json(200, Map.of(RESERVATION, text)));
     }
 

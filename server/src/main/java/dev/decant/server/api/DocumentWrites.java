@@ -3,7 +3,10 @@ package dev.decant.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.level.ClusterLevel;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.Documents.Reservation;
 import dev.decant.protocol.rounds.Change;
@@ -35,15 +38,18 @@ import org.jspecify.annotations.Nullable;
  * with every try. It is signed, so no writer can choose a version, and no clock has a say in whether it is taken.
  *
  * <p>A reservation's text is {@code format (1) | incarnation (4) | timestamp (8) | epoch (3) | random (5) | signature (15)} in Base64.
- * After a loss, the last three bytes of the version's tag take the place of the signature's first three.
+ * After a loss, the last three bytes of the version's tag take the place of the signature's first three. One that is for a certain
+ * write ends with 12 more bytes, the first of that write's digest. Nothing records a plain write's reservation, so only these can show
+ * that it is used for another.
  */
-public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts counts, ReservationSecrets secrets) {
-    static final int CHARACTERS = 48;
+public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts counts, ReservationSecrets secrets, ClusterLevel level) {
+    static final int MOST_CHARACTERS = 64;
 
     private static final byte FORMAT = 1;
 
     private static final byte MARKED_FORMAT = 2;
     private static final int BYTES = 36;
+    private static final int DIGEST_BYTES = 12;
     private static final int FIELD_BYTES = 21;
     private static final int MARK_BYTES = 3;
     private static final int RANDOM_BITS = 40;
@@ -57,12 +63,17 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
     /** A reservation as it stands for one request: a plain write takes the version, and any other the id. */
     private record Opened(Reservation reservation, RequestId id) {}
 
+    /** A server of release 0.6.0 would refuse a reservation with a digest as one that nobody gave. */
+    CompletableFuture<Void> requireDigestsTaken() {
+        return level.require(FormatLevel.V4, "reserving with a digest");
+    }
+
     /** What the client is given. */
-    public CompletableFuture<String> sign(Reservation reservation) {
+    public CompletableFuture<String> sign(Reservation reservation, Optional<WriteDigest> digest) {
         return secrets.known().thenCombine(counts.epoch(), (known, epoch) -> {
             Version chosen = reservation.version();
             boolean isMarked = documents.losses().isMarking();
-            ByteBuffer text = ByteBuffer.allocate(BYTES)
+            ByteBuffer text = ByteBuffer.allocate(BYTES + (digest.isPresent() ? DIGEST_BYTES : 0))
                     .put(isMarked ? MARKED_FORMAT : FORMAT)
                     .putInt(reservation.table().incarnation().orElseThrow())
                     .putLong(chosen.micros())
@@ -70,6 +81,7 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
             if (isMarked) {
                 text.put((byte) (chosen.tag() >>> Short.SIZE)).putShort((short) chosen.tag());
             }
+            digest.ifPresent(it -> text.put(BYTES, it.bytes(), 0, DIGEST_BYTES));
             text.put(signature(known.get(0), text.array(), reservation.table(), reservation.key()));
             return Base64.getUrlEncoder().encodeToString(text.array());
         });
@@ -190,10 +202,9 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
                     if (!table.allows(incarnation)) {
                         throw table.notFound();
                     }
-                    // The tag covers the document, so that a reservation that is used for two gives two versions.
                     long micros = fields.getLong();
                     long own = fields.getLong();
-                    long tag = ByteBuffer.wrap(hmac(secret, bytes, request.terms(), request.text()))
+                    long tag = ByteBuffer.wrap(contentOf(request, secret, bytes))
                             .put(Long.BYTES - MARK_BYTES, bytes, FIELD_BYTES, markBytesOf(bytes))
                             .getLong();
                     return new Opened(
@@ -202,10 +213,22 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
                 });
     }
 
+    /** For the version's tag, so that a reservation without a digest that is used for two documents gives two versions. */
+    private static byte[] contentOf(WriteRequest request, byte[] secret, byte[] text) {
+        if (text.length == BYTES) {
+            return hmac(secret, text, request.terms(), request.text());
+        }
+        byte[] digest = WriteDigest.of(request).bytes();
+        if (!Arrays.equals(text, BYTES, text.length, digest, 0, DIGEST_BYTES)) {
+            throw RequestRefused.reservationReused();
+        }
+        return hmac(secret, text, digest);
+    }
+
     private static byte[] bytesOf(String text) {
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);
-            if (text.length() == CHARACTERS && bytes.length == BYTES) {
+            if (bytes.length == BYTES || bytes.length == BYTES + DIGEST_BYTES) {
                 return bytes;
             }
         } catch (IllegalArgumentException notBase64) {
@@ -215,17 +238,23 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
     }
 
     private static Optional<byte[]> signer(List<byte[]> secrets, byte[] text, TableRef table, Key key) {
-        byte[] given = Arrays.copyOfRange(text, FIELD_BYTES + markBytesOf(text), text.length);
+        byte[] given = Arrays.copyOfRange(text, FIELD_BYTES + markBytesOf(text), BYTES);
         return secrets.stream()
                 .filter(secret -> MessageDigest.isEqual(given, signature(secret, text, table, key)))
                 .findFirst();
     }
 
-    /** No name begins with the byte of the format, so a tag, which clients see, is never part of a signature. */
+    /**
+     * No name begins with the byte of the format, so a tag, which clients see, is never part of a signature. Nor does one begin with the
+     * zero that goes before a digest, so the bytes that a client chooses for that can never pass for a name or a version.
+     */
     private static byte[] signature(byte[] secret, byte[] text, TableRef table, Key key) {
         byte[] name = (table.name() + "/" + key.text()).getBytes(UTF_8);
         int signed = FIELD_BYTES + markBytesOf(text);
-        return Arrays.copyOf(hmac(secret, name, Arrays.copyOf(text, signed)), BYTES - signed);
+        byte[] digest = text.length == BYTES
+                ? new byte[0]
+                : ByteBuffer.allocate(1 + DIGEST_BYTES).put(1, text, BYTES, DIGEST_BYTES).array();
+        return Arrays.copyOf(hmac(secret, digest, name, Arrays.copyOf(text, signed)), BYTES - signed);
     }
 
     static byte[] hmac(byte[] secret, byte[]... parts) {

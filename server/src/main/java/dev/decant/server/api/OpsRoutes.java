@@ -27,7 +27,7 @@ public record OpsRoutes(
     private static final String OVERSIZE = "oversize";
 
     /** What a reservation adds to its op. A batch that fits without them must fit with them. */
-    private static final int RESERVATION_BYTES = ",\"reservation\":\"\"".length() + DocumentWrites.CHARACTERS;
+    private static final int RESERVATION_BYTES = ",\"reservation\":\"\"".length() + DocumentWrites.MOST_CHARACTERS;
 
     @Override
     public void addTo(Routes routes) {
