@@ -111,24 +111,25 @@ class AssumptionsTest {
         assertThat(told).contains("changes\n  k=1");
     }
 
+    /** Without the first try, the disks and the table would be the same after a mere loss of power, and the patch has to be answered. */
     @Test
-    void aPatchIsNotAppliedAgainAfterItsBallotsGotOldDisks() {
+    void aPatchThatAPlainPutHasReplacedIsAppliedAgainAfterItsBallotsGotOldDisks() {
         String told = tell(BEFORE + """
                 doc put k
                 doc patch k reserved mine
                 wait 1s
                 copy-disks catalog in east
                 doc try mine
+                doc put k
                 node east-catalog* power-off
                 put-back
                 await nodes
                 wait 1m
                 doc try mine
-                end
+                doc get k
                 """);
 
-        assertThat(told).contains("doc try mine\n  ok\nnode");
-        assumeFalse(told.contains("doc try mine\n  ok\nend"), "expected to fail: old disks leave no sign");
+        assertThat(told).contains("doc try mine\n  ok\ndoc put", "doc try mine\n  ok\ndoc get k\n  {\"id\":2,\"last\":1,");
     }
 
     @Test

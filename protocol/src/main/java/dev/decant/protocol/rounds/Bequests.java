@@ -72,7 +72,7 @@ final class Bequests implements FailedWrites {
     private CompletableFuture<?> leave(Subject subject, TableViews.Held held, Row row, CompletableFuture<?> told) {
         // The view is checked after the promise. A collection has then either shown its floor here, or will finish or
         // outbid this ballot.
-        return new BlindRound(loop, setting.ballots(), subject.record())
+        return new BlindRound(setting.ports(), setting.ballots(), subject.record())
                 .propose(last -> held.stands().get().thenApply(stands -> {
                     if (!stands || row.isRootedUpTo(held.view().markers().expired())) {
                         throw new Unavailable("the facts of table " + subject.table() + " changed");

@@ -3,7 +3,7 @@ package dev.decant.protocol.rounds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.port.BallotStore;
-import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import java.util.Optional;
@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** A round that neither reads nor writes the table. It only replaces the value of one record. */
-record BlindRound(ProtocolLoop loop, BallotStore ballots, Key record) {
+record BlindRound(Ports ports, BallotStore ballots, Key record) {
     private static final int MOST_CONFLICTS = 16;
 
     /** Makes the value to propose from the one that a promise has shown, or none to leave that as it is. */
@@ -40,13 +40,13 @@ record BlindRound(ProtocolLoop loop, BallotStore ballots, Key record) {
         Proposal[] last = {Proposal.NONE};
         return ballots.awaitTurn(record, conflicts).thenCompose(turn -> {
             long ballot =
-                    Round.ballotAbove(Math.max(greatest, turn.greatest()), Math.max(sealed, turn.sealed()) + 2, loop);
+                    Round.ballotAbove(Math.max(greatest, turn.greatest()), Math.max(sealed, turn.sealed()) + 2, ports.loop());
             return ballots.prepare(record, ballot)
                     .thenCompose(promise -> {
                         if (!promise.isGranted()) {
                             return completedFuture(promise);
                         }
-                        last[0] = Proposal.inheritedFrom(promise);
+                        last[0] = Proposal.inheritedFrom(promise, ports.level());
                         return proposer.apply(last[0])
                                 .thenCompose(next -> next.isPresent()
                                         ? ballots.accept(next.get().under(record, ballot))

@@ -36,6 +36,11 @@ final class Petition {
         return isReserved && !isProposed && micros != 0 && id.orElseThrow().high() <= micros;
     }
 
+    /** The timestamp of its reservation, or 0. */
+    long reservedMicros() {
+        return isReserved ? id.orElseThrow().high() : 0;
+    }
+
     /** A refusal says that nothing has changed, which nobody knows once the request has been proposed. */
     void fail(Throwable failure) {
         answer.completeExceptionally(

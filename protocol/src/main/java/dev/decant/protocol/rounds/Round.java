@@ -8,6 +8,7 @@ import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.TableViews;
 import dev.decant.protocol.documents.WaitingRows;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
@@ -87,6 +88,7 @@ final class Round {
     /** As the requests that have been judged leave it. */
     private Optional<Row> row = Optional.empty();
 
+    private Optional<Stamps> stamps = Optional.empty();
     private boolean hasMetLoss;
     private int judged;
     private long patchedBytes;
@@ -182,7 +184,7 @@ final class Round {
     private void inherit(BallotStore.Verdict promise) {
         requireGranted(promise);
         clocks = promise.clocks();
-        inherited = Proposal.inheritedFrom(promise);
+        inherited = Proposal.inheritedFrom(promise, setting.ports.level());
         closed = inherited.closed();
         inherited.rulings().forEach(it -> rulings.put(it.request().name(), it));
     }
@@ -217,6 +219,10 @@ final class Round {
                 setting.views::marked);
         row = Stream.concat(read.stream(), inherited.row().filter(it -> Safeguard.INHERIT_ROW.holds()).stream())
                 .reduce(Row::merge);
+        stamps = inherited.stamps().map(it -> it.seeing(read, site));
+        if (stamps.isEmpty() && setting.ports.level().hasReached(FormatLevel.V4)) {
+            stamps = Optional.of(Stamps.startingAt(row, site));
+        }
         rulings.values().removeIf(it -> it.request().epoch() <= closed);
         if (!share.hold(row.map(Row::bytes).orElse(0))) {
             throw new Overtaken();
@@ -229,7 +235,8 @@ final class Round {
                         row.equals(read) ? Optional.empty() : row,
                         List.copyOf(rulings.values()),
                         inherited.filedUpTo(),
-                        closed));
+                        closed,
+                        stamps));
     }
 
     private CompletableFuture<Void> judge(Petition petition, Change.Moment now) {
@@ -257,7 +264,7 @@ final class Round {
             answers.add(() -> petition.tell(known));
             return Async.done();
         }
-        if (petition.isReservedUpTo(held.view().markers().expired())) {
+        if (petition.isReservedUpTo(held.view().markers().expired()) || mayBeForgotten(petition)) {
             answers.add(() -> petition.fail(RequestRefused.reservationExpired()));
             return Async.done();
         }
@@ -269,11 +276,14 @@ final class Round {
         Optional<Row> before = row;
         boolean isPatch = change.kind() == Change.Kind.PATCH;
         patchedBytes += isPatch ? before.map(Row::bytes).orElse(0) + change.text().length : 0;
+        Change.Moment stamped = now.noEarlierThan(
+                Math.max(petition.reservedMicros(), stamps.orElse(Stamps.NONE).known() + 1));
         // Any other change draws on the loop's randomness.
         return setting.aside
-                .run(isPatch ? patchedBytes : 0, () -> change.applyTo(subject.key(), before, now))
+                .run(isPatch ? patchedBytes : 0, () -> change.applyTo(subject.key(), before, stamped))
                 .thenAccept(effect -> {
                     row = effect.row();
+                    stamps = stamps.map(it -> it.making(row, site));
                     Ruling ruling = new Ruling(
                             id,
                             effect.kind(),
@@ -284,6 +294,13 @@ final class Round {
                     petition.isProposed = true;
                     answers.add(() -> petition.tell(ruling));
                 });
+    }
+
+    /** It is refused only once this ballot is accepted. Until then, the unknown stamp may be that of a round which has overtaken this one. */
+    private boolean mayBeForgotten(Petition petition) {
+        return petition.reservedMicros() != 0
+                && petition.reservedMicros() <= stamps.orElse(Stamps.NONE).forgotten()
+                && Safeguard.ROW_WITNESSES_BALLOTS.holds();
     }
 
     private boolean hasTooManyRulings() {
@@ -301,7 +318,7 @@ final class Round {
                 .thenCompose(accepted -> requireRemembered())
                 .thenCompose(remembered -> CompletableFuture.allOf(
                         proposal.row().isPresent()
-                                ? live.write(keptYoung(proposal.row().get()))
+                                ? live.write(keptYoung(claimed(proposal.row().get())))
                                 : Async.done(),
                         files
                                 ? ballots.store(proposal.rulings().stream()
@@ -312,6 +329,10 @@ final class Round {
                 .thenCompose(remembered -> requireView())
                 .thenApply(stands ->
                         Optional.of((files ? proposal.doneAndFiled() : proposal.done()).under(record, ballot)));
+    }
+
+    private Row claimed(Row written) {
+        return stamps.isPresent() ? Stamps.claimed(written, site) : written;
     }
 
     /** An expiry's marker has the timestamps of its document. A claim tells it from those that a collection was to drop. */
