@@ -76,26 +76,29 @@ class AssumptionsTest {
                 .doesNotContain(Story.BROKEN);
     }
 
+    /** No move waits for a dead node, and nobody else has heard of the row. */
     @Test
-    void aFailedConditionalPutUndoesNoRivalPatchAfterItsBallotsWereLost() {
-        String story = BEFORE + """
-                doc put k as first
-                trap east-s1 write hot/1 ghost
+    void aRowWhoseBallotWasLostLandsAfterItsRivalIfAMoveHasLeftItsOnlyReplicaBehind() {
+        String told = tell(BEFORE.replace("deploy east", "deploy east,west") + """
+                doc put k as first at east-s1
+                wait 1s
+                wire * east-hot1 pull,catch-up,fetch refused
+                wire east-s1 east-hot2,east-hot3 write refused
                 doc put k if first at east-s1
+                node east-hot1 kill
+                unwire
+                move cold/1 as away
+                await away promoted
+                wait 30s
                 node east-catalog* kill,empty,recover
-                await nodes
-                wait 1m
+                wait 2m
                 doc patch k if first at east-s2
-                surface hot
-                wait 5s
-                doc get k
-                """;
+                node east-hot1 recover
+                wait 1m
+                doc get k at east-s2
+                """);
 
-        String rivalWins = "doc patch k if first at east-s2\n  ok";
-        assertThat(tell(story.replace("kill,empty", "kill"))).contains("refused: condition-failed");
-        String told = tell(story.replace("deploy east", "deploy east,west"));
-        assumeFalse(
-                told.contains(rivalWins) && told.contains("{\"id\":1}"), "expected to fail: nothing recalls the put");
+        assertThat(told).contains("doc patch k if first at east-s2\n  ok", "doc get k at east-s2\n  {\"id\":1}");
     }
 
     @Test

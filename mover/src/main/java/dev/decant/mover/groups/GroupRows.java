@@ -1,5 +1,6 @@
 package dev.decant.mover.groups;
 
+import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.port.RowStore;
@@ -49,6 +50,11 @@ public record GroupRows(QuorumRows rows, Replicas replicas, Map<Owed, RowStore> 
     @Override
     public CompletableFuture<Void> write(Storage storage, List<Row> written) {
         return rows.write(storage, written, true);
+    }
+
+    @Override
+    public CompletableFuture<Void> writeOfRound(Storage storage, Row row, BallotStore.Grant grant) {
+        return rows.writeOfRound(storage, row, grant);
     }
 
     @Override

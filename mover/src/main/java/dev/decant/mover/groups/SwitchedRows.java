@@ -2,6 +2,7 @@ package dev.decant.mover.groups;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.port.RowStore;
@@ -68,6 +69,11 @@ record SwitchedRows(GroupRows plain, RowStore proven, Owed owed) implements RowS
                                                 .mapToLong(it -> it.found.micros())
                                                 .reduce(own.micros(), Math::max),
                                         own.clocks())));
+    }
+
+    @Override
+    public CompletableFuture<Void> writeOfRound(Storage storage, Row row, BallotStore.Grant grant) {
+        return proven.writeOfRound(storage, row, grant);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.decant.protocol.documents;
 
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Several storages that act as one. Any of them may be the only one that another server of the site uses. */
@@ -122,10 +124,18 @@ public final class LiveSet {
     }
 
     public CompletableFuture<?> write(Row row) {
-        if (storages.size() == 1 || !Safeguard.WRITE_BOTH.holds()) {
-            return store.write(storages.get(0), List.of(row));
-        }
-        return Async.map(storages, storage -> store.write(storage, List.of(row)));
+        return toEach(storage -> store.write(storage, List.of(row)));
+    }
+
+    /** See {@link RowStore#writeOfRound}. */
+    public CompletableFuture<?> writeOfRound(Row row, BallotStore.Grant grant) {
+        return toEach(storage -> store.writeOfRound(storage, row, grant));
+    }
+
+    private CompletableFuture<?> toEach(Function<Storage, CompletableFuture<Void>> write) {
+        return storages.size() == 1 || !Safeguard.WRITE_BOTH.holds()
+                ? write.apply(storages.get(0))
+                : Async.map(storages, write);
     }
 
     /**

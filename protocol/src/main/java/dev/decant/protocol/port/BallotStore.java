@@ -30,8 +30,12 @@ public interface BallotStore {
      * @param sealed ballots of this epoch and earlier ones are refused
      * @param closed their values are all done or replaced, and may be forgotten
      * @param loss 0, or the stamp of a loss of disks after which the group grants nothing until it is {@linkplain #reopen reopened}
+     * @param unsettled the tables' groups that may still have, or take, the row of a round from before a loss
      */
-    record Epochs(long sealed, long closed, long loss) {}
+    record Epochs(long sealed, long closed, long loss, List<Long> unsettled) {}
+
+    /** Which ballot group has accepted a row, and in which epoch. */
+    record Grant(long group, long epoch) {}
 
     /**
      * What a quorum said.
@@ -39,7 +43,7 @@ public interface BallotStore {
      * @param greatest of the ballots that it has met for the record
      * @param accepted after a promise, the greatest value that it has accepted
      */
-    record Verdict(boolean isGranted, long greatest, Optional<Row> accepted, Epochs epochs, List<Long> clocks) {}
+    record Verdict(long group, boolean isGranted, long greatest, Optional<Row> accepted, Epochs epochs, List<Long> clocks) {}
 
     /** A proposer's turn at a record, with a hint of the ballot to go above. It only saves time: two may have one at once. */
     record Turn(Key record, long ticket, long greatest, long sealed) {}
@@ -83,7 +87,8 @@ public interface BallotStore {
     CompletableFuture<Looked> look(List<Key> keys);
 
     /**
-     * Each group that has lost ballots closes an epoch, unfinished, and then votes again.
+     * Each group that has lost ballots closes an epoch, unfinished, and then votes again. It also settles what it can of the tables' groups
+     * that are {@linkplain Epochs unsettled}.
      *
      * @param ending is given the least that will do, and gives one that no earlier ballot or request is above
      */

@@ -25,6 +25,9 @@ public interface RowStore {
     /** Done when a quorum of this site has every row on disk. The rows may lie in any shards. Not atomic. */
     CompletableFuture<Void> write(Storage storage, List<Row> rows);
 
+    /** The same for a round's row. A replica refuses it once a loss of ballots has ended that epoch. */
+    CompletableFuture<Void> writeOfRound(Storage storage, Row row, BallotStore.Grant grant);
+
     /** The same store, whose reads fail at a quorum that cannot show that it has this. */
     default RowStore owing(Owed owed) {
         return this;

@@ -17,6 +17,7 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ final class Round {
     private Proposal inherited = Proposal.NONE;
     private List<Long> clocks = List.of();
     private long closed;
+    private long ballotGroup;
 
     /** As the requests that have been judged leave it. */
     private Optional<Row> row = Optional.empty();
@@ -183,10 +185,23 @@ final class Round {
 
     private void inherit(BallotStore.Verdict promise) {
         requireGranted(promise);
+        requireSettled(promise.epochs().unsettled());
+        ballotGroup = promise.group();
         clocks = promise.clocks();
         inherited = Proposal.inheritedFrom(promise, setting.ports.level());
         closed = inherited.closed();
         inherited.rulings().forEach(it -> rulings.put(it.request().name(), it));
+    }
+
+    /** Before the read, which could otherwise miss a row whose ballot was lost. */
+    private void requireSettled(List<Long> unsettled) {
+        for (Storage storage : held.view().live()) {
+            if (unsettled.contains(storage.runs().get(storage.runOf(subject.key().hash())).group())
+                    && Safeguard.ROUNDS_AWAIT_SETTLING.holds()) {
+                throw new Unavailable("every replica of this key in placement " + storage.placement()
+                        + ", since the site has lost two disks of its catalog: bring back or replace the node that is away");
+            }
+        }
     }
 
     /** After the promise: a value loses its rulings only once a quorum has filed them. */
@@ -318,7 +333,7 @@ final class Round {
                 .thenCompose(accepted -> requireRemembered())
                 .thenCompose(remembered -> CompletableFuture.allOf(
                         proposal.row().isPresent()
-                                ? live.write(keptYoung(claimed(proposal.row().get())))
+                                ? write(keptYoung(claimed(proposal.row().get())))
                                 : Async.done(),
                         files
                                 ? ballots.store(proposal.rulings().stream()
@@ -329,6 +344,12 @@ final class Round {
                 .thenCompose(remembered -> requireView())
                 .thenApply(stands ->
                         Optional.of((files ? proposal.doneAndFiled() : proposal.done()).under(record, ballot)));
+    }
+
+    private CompletableFuture<?> write(Row accepted) {
+        return setting.ports.level().hasReached(FormatLevel.V4)
+                ? live.writeOfRound(accepted, new BallotStore.Grant(ballotGroup, BallotStore.epochOf(ballot)))
+                : live.write(accepted);
     }
 
     private Row claimed(Row written) {

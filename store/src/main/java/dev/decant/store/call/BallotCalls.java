@@ -6,9 +6,12 @@ import dev.decant.store.call.Call.Callee;
 import dev.decant.store.call.Call.Nothing;
 import dev.decant.store.format.Tag;
 import dev.decant.store.port.Network.Lane;
+import dev.decant.protocol.row.Version;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What proposers and movers ask of a ballot group's replica. {@link dev.decant.protocol.port.BallotStore} says what the rows mean. */
 public final class BallotCalls {
@@ -38,6 +41,18 @@ public final class BallotCalls {
 
     private BallotCalls() {}
 
+    /** That row, once the epoch is closed. It lists the tables' groups that have yet to be settled, and of two the shorter list wins. */
+    public static Row losses(long epoch, List<Long> unsettled) {
+        ByteBuffer ids = ByteBuffer.allocate(unsettled.size() * Long.BYTES);
+        unsettled.forEach(ids::putLong);
+        return Row.document(LOSSES, new Version(epoch, Long.MAX_VALUE - unsettled.size()), ids.array());
+    }
+
+    public static List<Long> unsettledIn(Row losses) {
+        ByteBuffer ids = losses.document();
+        return Stream.generate(ids::getLong).limit(ids.remaining() / Long.BYTES).toList();
+    }
+
     /** For a vote, a row that is only a claim asks for a promise, and any other for its value to be accepted. */
     public record Ballots(@Tag(1) List<Row> rows) {}
 
@@ -51,7 +66,8 @@ public final class BallotCalls {
             @Tag(1) List<Cast> casts,
             @Tag(2) long sealed,
             @Tag(3) long closed,
-            @Tag(4) long loss) {}
+            @Tag(4) long loss,
+ @Tag(64) List<Long> unsettled) {}
 
     /** A ticket that is not let in within its patience keeps its place for a while, so that it can ask again. */
     public record Enter(

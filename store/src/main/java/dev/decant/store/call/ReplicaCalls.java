@@ -41,7 +41,13 @@ public final class ReplicaCalls {
     public static final Call<Read, Found> FILLED_HEADS =
             new Call<>(9, "filled-heads", Callee.VOTER, Lane.CLIENT, Read.class, Found.class);
 
+    /** From its answer on, the replica refuses the rows of that ballot group's rounds up to that epoch. Its vector has all that it took. */
+    public static final Call<Epoch, Marks> END_BALLOTS =
+            new Call<>(18, "end-ballots", Callee.VOTER, Lane.CLIENT, Epoch.class, Marks.class);
+
     private ReplicaCalls() {}
+
+    public record Epoch(@Tag(1) long ballotGroup, @Tag(2) long epoch) {}
 
     /** The request of one of the first three calls. */
     public interface OfRows<Q> {
@@ -141,21 +147,23 @@ public final class ReplicaCalls {
     /**
      * @param original a client's write, which no other site has yet, so that its entry crosses with its document
      * @param isOfFill the rows are among a neighbour's {@link #FILLED_HEADS}, and are not logged
+     * @param ofRounds those of the ballots under which the rows were accepted, if rounds have made them
      */
     public record Write(
             @Tag(1) Shard shard,
             @Tag(2) List<Row> rows,
             @Tag(3) boolean original,
             @Tag(64) boolean evenIfUnfilled,
-            @Tag(65) boolean isOfFill)
+            @Tag(65) boolean isOfFill,
+ @Tag(66) List<Epoch> ofRounds)
             implements OfRows<Write> {
         public Write(Shard shard, List<Row> rows, boolean original) {
-            this(shard, rows, original, false, false);
+            this(shard, rows, original, false, false, List.of());
         }
 
         @Override
         public Write forUnfilled() {
-            return new Write(shard, rows, original, true, isOfFill);
+            return new Write(shard, rows, original, true, isOfFill, ofRounds);
         }
     }
 

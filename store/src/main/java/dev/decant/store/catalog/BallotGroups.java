@@ -1,6 +1,7 @@
 package dev.decant.store.catalog;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.row.Key;
@@ -11,6 +12,7 @@ import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.BallotCalls;
+import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
@@ -33,6 +35,8 @@ final class BallotGroups implements BallotStore {
     private final ProtocolLoop loop;
     private final Quorums quorums;
     private final CharterSource charters;
+    private final Directory directory;
+    private final BallotLosses settler;
     private final String site;
     private final Ushers ushers;
     private final QuorumRows records;
@@ -42,7 +46,9 @@ final class BallotGroups implements BallotStore {
 
     private List<Long> groups = List.of();
 
-    BallotGroups(ProtocolLoop loop, Quorums quorums, CharterSource charters, StoreLimits limits) {
+    BallotGroups(ProtocolLoop loop, Quorums quorums, CharterSource charters, Directory directory, StoreLimits limits) {
+        this.directory = directory;
+        this.settler = new BallotLosses(quorums, limits);
         this.loop = loop;
         this.quorums = quorums;
         this.charters = charters;
@@ -109,6 +115,7 @@ final class BallotGroups implements BallotStore {
                     BallotCalls.Cast first = one.body().casts().get(share.index());
                     BallotCalls.Cast second = other.body().casts().get(share.index());
                     return new Verdict(
+                            one.from().id().group(),
                             first.isGranted() && second.isGranted(),
                             Math.max(first.greatest(), second.greatest()),
                             Stream.concat(first.accepted().stream(), second.accepted().stream())
@@ -116,7 +123,9 @@ final class BallotGroups implements BallotStore {
                             new Epochs(
                                     Math.max(one.body().sealed(), other.body().sealed()),
                                     Math.max(one.body().closed(), other.body().closed()),
-                                    Math.max(one.body().loss(), other.body().loss())),
+                                    Math.max(one.body().loss(), other.body().loss()),
+                                    // Either may have an older list, which at worst keeps a round waiting.
+                                    Stream.concat(one.body().unsettled().stream(), other.body().unsettled().stream()).toList()),
                             List.of(one.voice().clockMicros(), other.voice().clockMicros()));
                 });
     }
@@ -174,18 +183,36 @@ final class BallotGroups implements BallotStore {
                         charter.ballotGroupsOf(site), Group.MOST_OF_BALLOTS, group -> reopen(group, ending)));
     }
 
-    /** A proposer's own epoch is two above the sealed one. */
     private CompletableFuture<Void> reopen(long group, LongFunction<CompletableFuture<Long>> ending) {
         return mark(group, BallotCalls.LOSSES)
                 .thenCompose(losses -> losses.claim() == 0
-                        ? Async.done()
-                        : mark(group, BallotCalls.EPOCHS)
-                                .thenCompose(epochs ->
-                                        ending.apply(Math.max(epochs.head().greatestMicros() + 2, losses.claim() + 1)))
-                                .thenCompose(epoch -> markClosed(group, epoch)
-                                        .thenCompose(closed -> file(
-                                                group,
-                                                List.of(Row.deletion(BallotCalls.LOSSES, new Version(epoch, DONE)))))));
+                        ? CompletableFuture.completedFuture(losses)
+                        : closeAfterLoss(group, losses.claim(), ending))
+                .thenCompose(losses -> {
+                    List<Long> unsettled = BallotCalls.unsettledIn(losses);
+                    return settler.settle(unsettled, new ReplicaCalls.Epoch(group, losses.micros()))
+                            .thenCompose(left -> left.equals(unsettled)
+                                    ? Async.done()
+                                    : file(group, List.of(BallotCalls.losses(losses.micros(), left))));
+                });
+    }
+
+    /** Gives the new row of losses. A proposer's own epoch is two above the sealed one. */
+    private CompletableFuture<Row> closeAfterLoss(long group, long loss, LongFunction<CompletableFuture<Long>> ending) {
+        return mark(group, BallotCalls.EPOCHS)
+                .thenCompose(epochs -> ending.apply(Math.max(epochs.head().greatestMicros() + 2, loss + 1)))
+                .thenCombine(groupsToSettle(), BallotCalls::losses)
+                .thenCompose(losses -> markClosed(group, losses.micros())
+                        .thenCompose(closed -> file(group, List.of(losses)))
+                        .thenApply(filed -> losses));
+    }
+
+    /** Nodes of release 0.6.0 cannot be told. */
+    private CompletableFuture<List<Long>> groupsToSettle() {
+        return quorums.level()
+                .check(FormatLevel.V4)
+                .thenCompose(hasRisen ->
+                        hasRisen ? directory.groupIds() : CompletableFuture.completedFuture(List.<Long>of()));
     }
 
     @Override

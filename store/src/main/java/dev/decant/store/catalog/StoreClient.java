@@ -41,7 +41,7 @@ public final class StoreClient {
         this.quorums = new Quorums(loop, charters.peers(), directory, limits, level);
         this.rows = new QuorumRows(loop, quorums, limits);
         this.catalog = new CatalogStore(loop, quorums, rows, charters, limits);
-        this.ballots = new BallotGroups(loop, quorums, charters, limits);
+        this.ballots = new BallotGroups(loop, quorums, charters, directory, limits);
     }
 
     public ProtocolLoop loop() {

@@ -1,6 +1,7 @@
 package dev.decant.store.quorum;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
@@ -51,6 +52,11 @@ public final class QuorumRows {
     private final SharedTrips<Key, LatestVersion> versionReads;
     private final SharedTrips<Row, Void> writes;
 
+    /** Apart from those, as a replica may refuse them, or first ask their ballot groups. */
+    private final SharedTrips<OfRound, Void> writesOfRounds;
+
+    private record OfRound(Row row, ReplicaCalls.Epoch epoch) {}
+
     public QuorumRows(ProtocolLoop loop, Quorums quorums, StoreLimits limits) {
         this(loop, quorums, limits, new LargeReads(loop, limits), QuorumCheck.NONE);
     }
@@ -65,6 +71,7 @@ public final class QuorumRows {
         this.reads = new SharedTrips<>(loop, Math.min(limits.keysAtOnce(), SHARED_ITEMS), this::readEach);
         this.versionReads = new SharedTrips<>(loop, Math.min(limits.keysAtOnce(), SHARED_ITEMS), this::latestOfEach);
         this.writes = new SharedTrips<>(loop, SHARED_ITEMS, this::writeEach);
+        this.writesOfRounds = new SharedTrips<>(loop, SHARED_ITEMS, this::writeEachOfRounds);
     }
 
     public QuorumRows checkedBy(QuorumCheck other) {
@@ -153,10 +160,32 @@ public final class QuorumRows {
     }
 
     private Function<Row, CompletableFuture<Void>> writeEach(Shard shard, List<Row> rows) {
-        String site = quorums.peers().site();
-        CompletableFuture<Void> written =
-                rows.size() == 1 ? send(site, shard, rows, true) : write(site, shard, oneForEachKey(rows), true);
+        CompletableFuture<Void> written = writeTogether(shard, rows, List.of());
         return row -> written;
+    }
+
+    private Function<OfRound, CompletableFuture<Void>> writeEachOfRounds(Shard shard, List<OfRound> all) {
+        CompletableFuture<Void> written = writeTogether(
+                shard,
+                all.stream().map(OfRound::row).toList(),
+                all.stream().map(OfRound::epoch).distinct().toList());
+        return one -> written;
+    }
+
+    private CompletableFuture<Void> writeTogether(Shard shard, List<Row> rows, List<ReplicaCalls.Epoch> ofRounds) {
+        String site = quorums.peers().site();
+        Function<List<Row>, CompletableFuture<Void>> send =
+                page -> send(site, new ReplicaCalls.Write(shard, page, true, false, false, ofRounds));
+        return rows.size() == 1 ? send.apply(rows) : inPages(oneForEachKey(rows), send);
+    }
+
+    /** See {@link RowStore#writeOfRound}. */
+    public CompletableFuture<Void> writeOfRound(Storage storage, Row row, BallotStore.Grant grant) {
+        Shard shard = Shard.of(storage, row.key().hash());
+        OfRound one = new OfRound(row, new ReplicaCalls.Epoch(grant.group(), grant.epoch()));
+        return row.bytes() < limits.largeRowBytes()
+                ? writesOfRounds.join(shard, one)
+                : writeTogether(shard, List.of(row), List.of(one.epoch));
     }
 
     private static List<Row> oneForEachKey(List<Row> rows) {
@@ -176,7 +205,7 @@ public final class QuorumRows {
             Shard shard = Shard.of(storage, rows.get(0).key().hash());
             boolean shares =
                     original && rows.get(0).bytes() < limits.largeRowBytes() && !Group.isCatalog(shard.group());
-            return shares ? writes.join(shard, rows.get(0)) : send(site, shard, rows, original);
+            return shares ? writes.join(shard, rows.get(0)) : send(site, new ReplicaCalls.Write(shard, rows, original));
         }
         Map<Shard, List<Row>> byShard = rows.stream()
                 .collect(Collectors.groupingBy(
@@ -189,6 +218,10 @@ public final class QuorumRows {
 
     /** The same, for rows of one shard, at any site's quorum. */
     public CompletableFuture<Void> write(String site, Shard shard, List<Row> rows, boolean original) {
+        return inPages(rows, page -> send(site, new ReplicaCalls.Write(shard, page, original)));
+    }
+
+    private CompletableFuture<Void> inPages(List<Row> rows, Function<List<Row>, CompletableFuture<Void>> send) {
         List<List<Row>> pages = new ArrayList<>();
         long bytes = Long.MAX_VALUE;
         for (Row row : rows) {
@@ -199,11 +232,11 @@ public final class QuorumRows {
             pages.get(pages.size() - 1).add(row);
             bytes += row.bytes();
         }
-        return Async.forEach(pages, CALLS_AT_ONCE, page -> send(site, shard, page, original));
+        return Async.forEach(pages, CALLS_AT_ONCE, send::apply);
     }
 
-    private CompletableFuture<Void> send(String site, Shard shard, List<Row> rows, boolean original) {
-        return quorums.askAll(shard.group(), site, ReplicaCalls.WRITE, new ReplicaCalls.Write(shard, rows, original))
+    private CompletableFuture<Void> send(String site, ReplicaCalls.Write write) {
+        return quorums.askAll(write.shard().group(), site, ReplicaCalls.WRITE, write)
                 .thenAccept(quorum -> {});
     }
 

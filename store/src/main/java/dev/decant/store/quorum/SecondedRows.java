@@ -53,7 +53,7 @@ record SecondedRows(Peers peers, StoreLimits limits) {
                             : peers.call(
                                             to,
                                             ReplicaCalls.WRITE,
-                                            new ReplicaCalls.Write(shard, ofFill, false, true, true),
+                                            new ReplicaCalls.Write(shard, ofFill, false, true, true, List.of()),
                                             limits.callTimeout())
                                     .thenApply(written ->
                                             written.voice().agreesWith(vouched.voice()) ? heads : Set.<RowHead>of());

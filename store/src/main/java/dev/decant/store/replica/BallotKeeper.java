@@ -88,7 +88,8 @@ final class BallotKeeper {
     private BallotCalls.Votes vote(Commit commit, List<Row> rows, List<BallotCalls.Cast> casts) {
         Optional<Row> marks = commit.row(epochs);
         long lastSealed = greatestOf(marks);
-        long loss = commit.row(losses).map(Row::claim).orElse(0L);
+        Optional<Row> lost = commit.row(losses);
+        long loss = lost.map(Row::claim).orElse(0L);
         long bytes = casts.stream()
                 .flatMap(it -> it.accepted().stream())
                 .mapToLong(Row::bytes)
@@ -110,7 +111,7 @@ final class BallotKeeper {
             bytes += accepted.map(Row::bytes).orElse(0);
             casts.add(new BallotCalls.Cast(isGranted, promised, accepted));
         }
-        return new BallotCalls.Votes(casts, lastSealed, closedOf(marks), loss);
+        return new BallotCalls.Votes(casts, lastSealed, closedOf(marks), loss, lost.map(BallotCalls::unsettledIn).orElse(List.of()));
     }
 
     private CompletableFuture<BallotCalls.Entered> enter(BallotCalls.Enter enter) {

@@ -24,17 +24,22 @@ import java.util.function.Consumer;
 final class ClientCalls {
     private final Core core;
     private final MissedFills fills;
+    private final EndedBallots endedBallots;
 
     ClientCalls(Core core, MissedFills fills) {
         this.fills = fills;
         this.core = core;
+        this.endedBallots = new EndedBallots(core);
     }
 
     /** @param onBarrier hears the site of each call that may belong to a barrier */
     void serve(Handlers handlers, Coverage coverage, Consumer<String> onBarrier) {
         handlers.on(ReplicaCalls.READ, (site, read) -> read(read));
         handlers.on(ReplicaCalls.SCAN, (site, scan) -> scan(scan));
-        handlers.on(ReplicaCalls.WRITE, (site, write) -> write(write));
+        handlers.on(ReplicaCalls.WRITE, (site, write) -> write.ofRounds().isEmpty()
+                ? write(write)
+                : endedBallots.hearOf(write.ofRounds()).thenCompose(heard -> write(write)));
+        endedBallots.serve(handlers);
         handlers.on(ReplicaCalls.FILLED_HEADS, (site, read) -> filledHeads(read));
         handlers.on(ReplicaCalls.MARKS, (site, ask) -> {
             onBarrier.accept(site);
@@ -83,6 +88,7 @@ final class ClientCalls {
         return core.queue()
                 .submitInParts(WriteQueue.Kind.CLIENT, Rows.places(shard, rows), bytes, (commit, from, to) -> {
                     requireHere(commit.shard(shard), write.evenIfUnfilled());
+                    endedBallots.requireNone(write.ofRounds());
                     for (Row row : rows.subList(from, to)) {
                         if (onlyConfirms
                                 && commit.row(new Place(shard, row.key()))
