@@ -279,6 +279,9 @@ public final class SimulatedStore extends Backend {
                 .filter(it -> it.waitsForTheDead(operator.canReplaceIn(it)))
                 .map(it -> it + " has no quorum without the dead")
                 .findFirst()
+                .or(() -> operator.unsettled().stream()
+                        .map(it -> it + " is not settled after a loss of ballots")
+                        .findFirst())
                 .orElse("");
     }
 

@@ -4,7 +4,10 @@ import static java.time.Duration.ofSeconds;
 
 import dev.decant.mover.nodes.DeadMachines;
 import dev.decant.mover.nodes.NodeChanges;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.BallotCalls;
+import dev.decant.store.format.Shard;
 import dev.decant.sim.machine.Answers;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
@@ -96,6 +99,17 @@ public final class StoreOperator {
                     .filter(it -> trio.seats() == 1 && it.folder().isDamaged && it.folder().opening == null)
                     .forEach(it -> it.folder().clear());
         }
+        for (Trio trio : unsettled()) {
+            trio.members().stream()
+                    .filter(it -> it.node().isOut() && !trio.isSuperseded(it))
+                    .forEach(it -> {
+                        if (it.node().isDead()) {
+                            it.node().revive();
+                        } else {
+                            provideSpares(trio);
+                        }
+                    });
+        }
         // The word is for a whole site, and would also end a stall that has no cause.
         waiting.stream().filter(site -> !hasNeedlessStall(site)).forEach(site -> Answers.detach(giveUpTheDead(site)));
         unlisted.forEach(node ->
@@ -118,6 +132,25 @@ public final class StoreOperator {
                 }
             }
         }
+    }
+
+    /** Those whose keys take no conditions in some site until every replica has answered, as that site has lost ballots. */
+    List<Trio> unsettled() {
+        List<Trio> waiting = new ArrayList<>();
+        for (Trio ballots : store.trios().all()) {
+            if (Group.isOfBallots(ballots.group())) {
+                List<Long> groups = ballots.members().stream()
+                        .flatMap(it -> it.folder().image().row(Shard.ofBallots(ballots.group()), BallotCalls.LOSSES).stream())
+                        .reduce(Row::merge)
+                        .map(BallotCalls::unsettledIn)
+                        .orElse(List.of());
+                store.trios().all().stream()
+                        .filter(it -> groups.contains(it.group()) && !store.isFenced(ballots.site()))
+                        .filter(it -> store.guests().usersOf(it).contains(ballots.site()))
+                        .forEach(waiting::add);
+            }
+        }
+        return waiting;
     }
 
     private boolean hasNeedlessStall(int site) {
