@@ -106,7 +106,7 @@ public final class StoreOperator {
                         if (it.node().isDead()) {
                             it.node().revive();
                         } else {
-                            provideSpares(trio);
+                            provideSpares(it.node());
                         }
                     });
         }

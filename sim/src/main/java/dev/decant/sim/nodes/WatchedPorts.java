@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import dev.decant.protocol.port.BallotStore;
 import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
@@ -118,6 +119,11 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
     public CompletableFuture<Void> write(Storage storage, List<Row> rows) {
         return change(
                 new Call(machine, Verb.WRITE, storage, rows), () -> real.rows().write(storage, rows));
+    }
+
+    @Override
+    public CompletableFuture<Void> writeOfRound(Storage storage, Row row, BallotStore.Grant grant) {
+        return change(new Call(machine, Verb.WRITE, storage, List.of(row)), () -> real.rows().writeOfRound(storage, row, grant));
     }
 
     @Override
