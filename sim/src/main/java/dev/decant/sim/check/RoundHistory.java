@@ -114,6 +114,18 @@ public final class RoundHistory {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** This holds even if the ballots have gone back unnoticed: no patch is applied again to a row that still has it. */
+    void checkRepeatedPatches(IntToLongFunction untilNanos) {
+        for (KeyRequest patch : all) {
+            if (patch.is(Verb.PATCH) && patch.isOk()) {
+                patch.others.headMap(untilNanos.applyAsLong(patch.site)).values().stream()
+                        .flatMap(other -> DocumentVersion.parse(other.version()).stream())
+                        .forEach(again -> require(
+                                !baseOf(again).equals(baseOf(patch.shown())), patch, "it was applied again as %s", again));
+            }
+        }
+    }
+
     /** Once the sites agree, a read has all that any of them acknowledged before it. */
     public void checkSettled(KeyRequest read) {
         List<KeyRequest> before = all.stream()
@@ -208,6 +220,11 @@ public final class RoundHistory {
                     read,
                     "%s has taken effect twice",
                     write);
+            // Its own client may never have been answered.
+            all.stream()
+                    .filter(it -> it.isOk() && it.site == write.site && it.id != write.id)
+                    .filter(it -> it.expected().isPresent() && it.expected().equals(write.expected()))
+                    .forEach(rival -> require(false, read, "it shows %s, though %s has won", write, rival));
         }
         for (KeyRequest patch : all) {
             if (patch.is(Verb.PATCH) && patch.isOk() && baseOf(patch.shown()).equals(baseOf(read.shown()))) {
