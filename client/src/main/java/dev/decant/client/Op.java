@@ -142,7 +142,9 @@ public record Op(
                         ifMatch,
                         ifNoneMatch,
                         ttl,
-                        json == null || op.equals("delete") ? new byte[0] : json.trim().getBytes(UTF_8));
+                        json == null || op.equals("delete")
+                                ? new byte[0]
+                                : json.trim().getBytes(UTF_8));
     }
 
     Op reserved(String text) {

@@ -19,7 +19,11 @@ record Reservations(Transport transport) {
             @Nullable String reservation) {}
 
     private record Reserve(
-            String op, String table, @Nullable String tableId, @Nullable String key, @Nullable String digest) {}
+            String op,
+            String table,
+            @Nullable String tableId,
+            @Nullable String key,
+            @Nullable String digest) {}
 
     private record Reserves(List<Reserve> ops) {}
 
@@ -76,7 +80,12 @@ record Reservations(Transport transport) {
                 .map(it -> new Reserve("reserve", it.table(), it.tableId(), it.key(), withDigests ? it.digest() : null))
                 .toList();
         return transport
-                .call(Request.post("batch").query("reserved", true).body(new Reserves(ops)).with(Effect.NONE), Results.class)
+                .call(
+                        Request.post("batch")
+                                .query("reserved", true)
+                                .body(new Reserves(ops))
+                                .with(Effect.NONE),
+                        Results.class)
                 .map(Results::results);
     }
 }

@@ -47,7 +47,8 @@ final class Transport {
         this(wire, rotation, attempts, new WriteDigests(), null);
     }
 
-    private Transport(HttpSender wire, ServerRotation rotation, int attempts, WriteDigests digests, @Nullable Subject subject) {
+    private Transport(
+            HttpSender wire, ServerRotation rotation, int attempts, WriteDigests digests, @Nullable Subject subject) {
         this.digests = digests;
         this.subject = subject;
         this.wire = wire;

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes all tries of a put, patch or delete one write. It first reserves a version, which changes nothing, and then sends that
@@ -34,10 +33,7 @@ record Writes(Transport transport) {
     Call<String> single(Request reserve, Request write, Supplier<String> digest) {
         Call<Written> reserved = new Reservations(transport)
                 .forOne(reserve, digest)
-                .flatMap(it -> transport.call(
-                        write.query("reservation", it)
-                                .with(Effect.RESERVED),
-                        Written.class));
+                .flatMap(it -> transport.call(write.query("reservation", it).with(Effect.RESERVED), Written.class));
         return orElseOnce(reserved, transport.call(write.with(Effect.UNREPEATABLE), Written.class))
                 .map(Written::version);
     }

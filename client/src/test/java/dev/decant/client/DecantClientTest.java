@@ -187,14 +187,21 @@ class DecantClientTest {
         try (ScriptedServer upgrading = new ScriptedServer()) {
             String granted = "{\"status\": 200, \"reservation\": \"r\"}";
             upgrading.answers(409, problem("format-level-too-low"));
-            upgrading.answers(200, granted).answers(200, WRITTEN).answers(200, granted).answers(200, WRITTEN);
+            upgrading
+                    .answers(200, granted)
+                    .answers(200, WRITTEN)
+                    .answers(200, granted)
+                    .answers(200, WRITTEN);
             upgrading.answers(200, results("{\"status\": 400}")).answers(200, results(granted));
             upgrading.answers(200, results(found("v")));
             Call<String> put = to(upgrading.url()).build().documents("t").put("k", "{}");
 
             put.execute();
             put.execute();
-            to(upgrading.url()).build().batch(List.of(Op.put("t", "k", " {}\n"))).execute();
+            to(upgrading.url())
+                    .build()
+                    .batch(List.of(Op.put("t", "k", " {}\n")))
+                    .execute();
 
             String digest = "49ffdec261bf69bb2369d58e377caa2ea9e1dce37d4416b805addee1ce66c97a";
             assertThat(upgrading.heard)

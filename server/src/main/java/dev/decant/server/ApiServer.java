@@ -81,7 +81,8 @@ final class ApiServer implements ProcessRole {
                 role.documents(),
                 role.rounds(),
                 role.counts(),
-                new ReservationSecrets(loop, components.ports().metadata(), new SecureRandom()), components.ports().level());
+                new ReservationSecrets(loop, components.ports().metadata(), new SecureRandom()),
+                components.ports().level());
         return List.of(
                 new DocumentRoutes(
                         role.documents(),

@@ -132,7 +132,8 @@ class AssumptionsTest {
                 doc get k
                 """);
 
-        assertThat(told).contains("doc try mine\n  ok\ndoc put", "doc try mine\n  ok\ndoc get k\n  {\"id\":2,\"last\":1,");
+        assertThat(told)
+                .contains("doc try mine\n  ok\ndoc put", "doc try mine\n  ok\ndoc get k\n  {\"id\":2,\"last\":1,");
     }
 
     @Test

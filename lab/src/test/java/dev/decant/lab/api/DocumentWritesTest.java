@@ -3,7 +3,6 @@ package dev.decant.lab.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.mover.config.Limits;
@@ -209,7 +208,9 @@ class DocumentWritesTest {
                         .hasMessageContaining("another request has had this reservation");
             }
             assertThat(write(two, own, reservation)).isEqualTo(version);
-            assertThat(world.await(two.documents().row(TABLE, KEY)).orElseThrow().shownVersion())
+            assertThat(world.await(two.documents().row(TABLE, KEY))
+                            .orElseThrow()
+                            .shownVersion())
                     .hasToString(version);
         }
     }
@@ -740,7 +741,8 @@ class DocumentWritesTest {
                 server.role().rounds(),
                 server.role().counts(),
                 new ReservationSecrets(
-                        ports.loop(), ports.metadata(), ports.loop().random()), ports.level());
+                        ports.loop(), ports.metadata(), ports.loop().random()),
+                ports.level());
     }
 
     private static CompletableFuture<String> reserve(DocumentWrites writes) {

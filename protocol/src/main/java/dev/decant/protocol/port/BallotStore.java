@@ -43,7 +43,8 @@ public interface BallotStore {
      * @param greatest of the ballots that it has met for the record
      * @param accepted after a promise, the greatest value that it has accepted
      */
-    record Verdict(long group, boolean isGranted, long greatest, Optional<Row> accepted, Epochs epochs, List<Long> clocks) {}
+    record Verdict(
+            long group, boolean isGranted, long greatest, Optional<Row> accepted, Epochs epochs, List<Long> clocks) {}
 
     /** A proposer's turn at a record, with a hint of the ballot to go above. It only saves time: two may have one at once. */
     record Turn(Key record, long ticket, long greatest, long sealed) {}

@@ -39,8 +39,8 @@ record BlindRound(Ports ports, BallotStore ballots, Key record) {
         }
         Proposal[] last = {Proposal.NONE};
         return ballots.awaitTurn(record, conflicts).thenCompose(turn -> {
-            long ballot =
-                    Round.ballotAbove(Math.max(greatest, turn.greatest()), Math.max(sealed, turn.sealed()) + 2, ports.loop());
+            long ballot = Round.ballotAbove(
+                    Math.max(greatest, turn.greatest()), Math.max(sealed, turn.sealed()) + 2, ports.loop());
             return ballots.prepare(record, ballot)
                     .thenCompose(promise -> {
                         if (!promise.isGranted()) {

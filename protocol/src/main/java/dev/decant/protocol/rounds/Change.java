@@ -42,12 +42,7 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
      * @param rootFloor what the root of an absent key goes just above
      */
     record Moment(
-            long micros,
-            long floor,
-            long rootFloor,
-            int site,
-            RandomGenerator random,
-            UnaryOperator<Version> marking) {
+            long micros, long floor, long rootFloor, int site, RandomGenerator random, UnaryOperator<Version> marking) {
         Moment noEarlierThan(long least) {
             return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking);
         }
@@ -76,7 +71,8 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         DocumentVersion old = row.filter(Row::isWritten)
                 .map(Row::shownVersion)
                 .orElseGet(() -> DocumentVersion.of(new Version(now.rootFloor + 1, 0)));
-        Version turn = now.marking.apply(new Version(above(old.turn().micros(), now), Stamps.tagOf(now.site, now.random.nextLong() << 1)));
+        Version turn = now.marking.apply(
+                new Version(above(old.turn().micros(), now), Stamps.tagOf(now.site, now.random.nextLong() << 1)));
         if (turn.micros() > Version.GREATEST_MICROS) {
             return new Effect(Ruling.Kind.NO_GREATER_VERSION, row);
         }

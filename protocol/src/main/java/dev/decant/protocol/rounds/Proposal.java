@@ -20,7 +20,13 @@ import java.util.Optional;
  * @param closed the rulings of requests up to this epoch may have been dropped
  * @param stamps absent below format level 4, as release 0.6.0 could not read them
  */
-record Proposal(Optional<Subject> subject, Optional<Row> row, List<Ruling> rulings, long filedUpTo, long closed, Optional<Stamps> stamps) {
+record Proposal(
+        Optional<Subject> subject,
+        Optional<Row> row,
+        List<Ruling> rulings,
+        long filedUpTo,
+        long closed,
+        Optional<Stamps> stamps) {
     static final Proposal NONE = new Proposal(Optional.empty(), Optional.empty(), List.of(), 0, 0, Optional.empty());
 
     /** The same, but the table is to be given that row too. */

@@ -196,10 +196,13 @@ final class Round {
     /** Before the read, which could otherwise miss a row whose ballot was lost. */
     private void requireSettled(List<Long> unsettled) {
         for (Storage storage : held.view().live()) {
-            if (unsettled.contains(storage.runs().get(storage.runOf(subject.key().hash())).group())
+            if (unsettled.contains(storage.runs()
+                            .get(storage.runOf(subject.key().hash()))
+                            .group())
                     && Safeguard.ROUNDS_AWAIT_SETTLING.holds()) {
-                throw new Unavailable("every replica of this key in placement " + storage.placement()
-                        + ", since the site has lost two disks of its catalog: bring back or replace the node that is away");
+                throw new Unavailable(
+                        "every replica of this key in placement " + storage.placement()
+                                + ", since the site has lost two disks of its catalog: bring back or replace the node that is away");
             }
         }
     }

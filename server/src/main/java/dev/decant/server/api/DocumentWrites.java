@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.TableRef;
-import dev.decant.protocol.level.ClusterLevel;
-import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.Documents.Reservation;
+import dev.decant.protocol.level.ClusterLevel;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.rounds.Change;
 import dev.decant.protocol.rounds.RequestId;
 import dev.decant.protocol.rounds.Rounds;
@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * write ends with 12 more bytes, the first of that write's digest. Nothing records a plain write's reservation, so only these can show
  * that it is used for another.
  */
-public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts counts, ReservationSecrets secrets, ClusterLevel level) {
+public record DocumentWrites(
+        Documents documents, Rounds rounds, SiteCounts counts, ReservationSecrets secrets, ClusterLevel level) {
     static final int MOST_CHARACTERS = 64;
 
     private static final byte FORMAT = 1;
@@ -253,7 +254,9 @@ public record DocumentWrites(Documents documents, Rounds rounds, SiteCounts coun
         int signed = FIELD_BYTES + markBytesOf(text);
         byte[] digest = text.length == BYTES
                 ? new byte[0]
-                : ByteBuffer.allocate(1 + DIGEST_BYTES).put(1, text, BYTES, DIGEST_BYTES).array();
+                : ByteBuffer.allocate(1 + DIGEST_BYTES)
+                        .put(1, text, BYTES, DIGEST_BYTES)
+                        .array();
         return Arrays.copyOf(hmac(secret, digest, name, Arrays.copyOf(text, signed)), BYTES - signed);
     }
 

@@ -121,7 +121,10 @@ public final class RoundHistory {
                 patch.others.headMap(untilNanos.applyAsLong(patch.site)).values().stream()
                         .flatMap(other -> DocumentVersion.parse(other.version()).stream())
                         .forEach(again -> require(
-                                !baseOf(again).equals(baseOf(patch.shown())), patch, "it was applied again as %s", again));
+                                !baseOf(again).equals(baseOf(patch.shown())),
+                                patch,
+                                "it was applied again as %s",
+                                again));
             }
         }
     }

@@ -6,14 +6,14 @@ import dev.decant.mover.nodes.DeadMachines;
 import dev.decant.mover.nodes.NodeChanges;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
-import dev.decant.store.call.BallotCalls;
-import dev.decant.store.format.Shard;
 import dev.decant.sim.machine.Answers;
+import dev.decant.store.call.BallotCalls;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
+import dev.decant.store.format.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -140,7 +140,8 @@ public final class StoreOperator {
         for (Trio ballots : store.trios().all()) {
             if (Group.isOfBallots(ballots.group())) {
                 List<Long> groups = ballots.members().stream()
-                        .flatMap(it -> it.folder().image().row(Shard.ofBallots(ballots.group()), BallotCalls.LOSSES).stream())
+                        .flatMap(it ->
+                                it.folder().image().row(Shard.ofBallots(ballots.group()), BallotCalls.LOSSES).stream())
                         .reduce(Row::merge)
                         .map(BallotCalls::unsettledIn)
                         .orElse(List.of());

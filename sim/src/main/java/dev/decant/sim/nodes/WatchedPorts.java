@@ -123,7 +123,9 @@ record WatchedPorts(SimulatedStore store, Machine machine, SimulatedNetwork.Endp
 
     @Override
     public CompletableFuture<Void> writeOfRound(Storage storage, Row row, BallotStore.Grant grant) {
-        return change(new Call(machine, Verb.WRITE, storage, List.of(row)), () -> real.rows().writeOfRound(storage, row, grant));
+        return change(
+                new Call(machine, Verb.WRITE, storage, List.of(row)),
+                () -> real.rows().writeOfRound(storage, row, grant));
     }
 
     @Override

@@ -2,11 +2,11 @@ package dev.decant.store.call;
 
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
 import dev.decant.store.call.Call.Callee;
 import dev.decant.store.call.Call.Nothing;
 import dev.decant.store.format.Tag;
 import dev.decant.store.port.Network.Lane;
-import dev.decant.protocol.row.Version;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -67,7 +67,7 @@ public final class BallotCalls {
             @Tag(2) long sealed,
             @Tag(3) long closed,
             @Tag(4) long loss,
- @Tag(64) List<Long> unsettled) {}
+            @Tag(64) List<Long> unsettled) {}
 
     /** A ticket that is not let in within its patience keeps its place for a while, so that it can ask again. */
     public record Enter(

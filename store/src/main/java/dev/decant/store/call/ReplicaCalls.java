@@ -155,7 +155,7 @@ public final class ReplicaCalls {
             @Tag(3) boolean original,
             @Tag(64) boolean evenIfUnfilled,
             @Tag(65) boolean isOfFill,
- @Tag(66) List<Epoch> ofRounds)
+            @Tag(66) List<Epoch> ofRounds)
             implements OfRows<Write> {
         public Write(Shard shard, List<Row> rows, boolean original) {
             this(shard, rows, original, false, false, List.of());

@@ -125,7 +125,8 @@ final class BallotGroups implements BallotStore {
                                     Math.max(one.body().closed(), other.body().closed()),
                                     Math.max(one.body().loss(), other.body().loss()),
                                     // Either may have an older list, which at worst keeps a round waiting.
-                                    Stream.concat(one.body().unsettled().stream(), other.body().unsettled().stream()).toList()),
+                                    Stream.concat(one.body().unsettled().stream(), other.body().unsettled().stream())
+                                            .toList()),
                             List.of(one.voice().clockMicros(), other.voice().clockMicros()));
                 });
     }

@@ -47,6 +47,8 @@ record BallotLosses(Quorums quorums, StoreLimits limits) {
                         holder.site(),
                         ReplicaCalls.COVER,
                         new ReplicaCalls.Cover(
-                                told.body().vector(), List.of(), limits.callTimeout().dividedBy(2))));
+                                told.body().vector(),
+                                List.of(),
+                                limits.callTimeout().dividedBy(2))));
     }
 }

@@ -111,7 +111,12 @@ final class BallotKeeper {
             bytes += accepted.map(Row::bytes).orElse(0);
             casts.add(new BallotCalls.Cast(isGranted, promised, accepted));
         }
-        return new BallotCalls.Votes(casts, lastSealed, closedOf(marks), loss, lost.map(BallotCalls::unsettledIn).orElse(List.of()));
+        return new BallotCalls.Votes(
+                casts,
+                lastSealed,
+                closedOf(marks),
+                loss,
+                lost.map(BallotCalls::unsettledIn).orElse(List.of()));
     }
 
     private CompletableFuture<BallotCalls.Entered> enter(BallotCalls.Enter enter) {

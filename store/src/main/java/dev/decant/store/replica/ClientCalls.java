@@ -36,9 +36,11 @@ final class ClientCalls {
     void serve(Handlers handlers, Coverage coverage, Consumer<String> onBarrier) {
         handlers.on(ReplicaCalls.READ, (site, read) -> read(read));
         handlers.on(ReplicaCalls.SCAN, (site, scan) -> scan(scan));
-        handlers.on(ReplicaCalls.WRITE, (site, write) -> write.ofRounds().isEmpty()
-                ? write(write)
-                : endedBallots.hearOf(write.ofRounds()).thenCompose(heard -> write(write)));
+        handlers.on(
+                ReplicaCalls.WRITE,
+                (site, write) -> write.ofRounds().isEmpty()
+                        ? write(write)
+                        : endedBallots.hearOf(write.ofRounds()).thenCompose(heard -> write(write)));
         endedBallots.serve(handlers);
         handlers.on(ReplicaCalls.FILLED_HEADS, (site, read) -> filledHeads(read));
         handlers.on(ReplicaCalls.MARKS, (site, ask) -> {

@@ -75,7 +75,8 @@ final class EndedBallots {
     /** To be called in the commit that takes the rows. */
     void requireNone(List<Epoch> epochs) {
         for (Epoch it : epochs) {
-            if (it.epoch() <= ended.getOrDefault(it.ballotGroup(), 0L) && Safeguard.LOST_BALLOTS_END_THEIR_ROWS.holds()) {
+            if (it.epoch() <= ended.getOrDefault(it.ballotGroup(), 0L)
+                    && Safeguard.LOST_BALLOTS_END_THEIR_ROWS.holds()) {
                 throw lost();
             }
         }
