@@ -15,6 +15,6 @@ The second was built. Its client gets `503 write-pending`. The value has the for
 
 **It lands soon.** At first only the key's next round, or the closing of the epoch, stored such a row. A write would then surely land, but up to half an hour after its failure. So the server gives these keys a round, one at a time, and rests for 1 to 8 s after one that fails.
 
-**What cannot be closed.** A server that has sent the row, and then reaches nobody, cannot tell the next round. It can stay silent or say `503 unavailable`, and both mean that the write is still under way. To the other servers that run equals one without the write, in which they must take the patch. And if the row has reached another site, it equals that site's own plain write, which beats the patch. Only a ballot before every row tells them apart. Such a history is linearizable: the put takes effect after the patch. `AssumptionsTest` asserts it. A pending write is also only as safe as the two disks that have its ballot.
+**What cannot be closed.** A server that has sent the row, and then reaches nobody, cannot tell the next round. It can stay silent or say `503 unavailable`, and both mean that the write is still under way. To the other servers that run equals one without the write, in which they must take the patch. And if the row has reached another site, it equals that site's own plain write, which beats the patch. Only a ballot before every row tells them apart. Such a history is linearizable: the put takes effect after the patch. `AssumptionsTest` asserts it. That is the usual case if the two nodes that failed the write also hold its ballot, as on a ring of three that has the catalog too. A pending write is also only as safe as the two disks that have its ballot.
 
 **Tests.** The story `a-failed-put-lands-after-a-patch` breaks a promise without the rule. `RoundHistory` holds every pending write to it, in the simulator and on real clusters. `DocumentWritesTest` pins the bounds.

@@ -6,7 +6,8 @@ const {fs, of, sleep, must, say, call, until, table, kill, reboot, start, promis
 const {signal, files} = require('../lib-returning-node');
 
 probe('failed-writes-keep-their-order', async () => {
-  const [one, two] = of('server'), hot = of('storage', undefined, 'hot'), catalog = of('storage', undefined, 'catalog'), path = await table('order');
+  // The ring hot holds the catalog, and so the ballots.
+  const [one, two] = of('server'), cold = of('storage', undefined, 'cold'), catalog = of('storage', undefined, 'hot'), path = await table('order', 'cold');
   const doc = key => `${path}/docs/${key}`, merging = {'content-type': 'application/merge-patch+json'};
   const reserved = async key => `${doc(key)}?reservation=${(await call(one, 'POST', `${path}/reservations/${key}`)).json.reservation}`;
   const patch = (target, body) => call(two, 'PATCH', target, body, merging);
@@ -14,13 +15,13 @@ probe('failed-writes-keep-their-order', async () => {
   for (const key of ['k', 'j', 'untried']) await call(one, 'PUT', doc(key), {v: 'first'});
 
   const put = await reserved('k');
-  hot.slice(1).forEach(p => signal(p, 'SIGSTOP'));
+  cold.slice(1).forEach(p => signal(p, 'SIGSTOP'));
   const failed = await call(one, 'PUT', put, {v: 'failed'});
   promise(failed.json.code === 'write-pending', `the put got ${failed.text}`);
-  await Promise.all([one, ...hot].map(kill));
-  await Promise.all(hot.slice(1).map(p => start(p)));
+  await Promise.all([one, ...cold].map(kill));
+  await Promise.all(cold.slice(1).map(p => start(p)));
   must((await answered(() => patch(doc('k'), {patched: true}))).status === 200, 'no patch');
-  await Promise.all([start(hot[0]), start(one)]);
+  await Promise.all([start(cold[0]), start(one)]);
   await sleep(5);
   const read = await answered(() => call(two, 'GET', doc('k')));
   promise(read.json.v === 'failed' && read.json.patched, `the patch did not build on the pending put: ${read.text}`);
@@ -39,13 +40,13 @@ probe('failed-writes-keep-their-order', async () => {
     reboot(p);
   }
   of('storage').flatMap(p => files(p.dataDir, /^witnessed/)).forEach(file => fs.rmSync(file));
-  await Promise.all([...hot, ...catalog].map(p => start(p)));
+  await Promise.all([...cold, ...catalog].map(p => start(p)));
   const again = await answered(() => patch(mine, {n: 1})), first = await answered(() => patch(untried, {n: 1}));
   promise(again.status === 410, `the repeated patch got ${again.text}`);
   promise(first.status === 200, `a patch that had not been tried got ${first.text}`);
   say('old ballots refused only the patch that they had forgotten');
 
-  await Promise.all([hot[0], ...catalog.slice(1)].map(kill));
+  await Promise.all([cold[0], ...catalog.slice(1)].map(kill));
   for (const p of catalog.slice(1)) {
     fs.readdirSync(p.dataDir).forEach(name => fs.rmSync(`${p.dataDir}/${name}`, {recursive: true}));
     reboot(p);
@@ -56,6 +57,6 @@ probe('failed-writes-keep-their-order', async () => {
   const waiting = await patch(doc('k'), {n: 2});
   promise(waiting.status === 503, `beside a dead replica, a patch got ${waiting.text}`);
   say(waiting.json.detail);
-  await start(hot[0]);
+  await start(cold[0]);
   promise((await answered(() => patch(doc('k'), {n: 2}))).status === 200, 'the patch was refused after the replica had returned');
 });
