@@ -1,5 +1,7 @@
 package dev.decant.cli;
 
+import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.level.Release;
 import static dev.decant.cli.terminal.ExitCode.FAILED;
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
@@ -351,6 +353,16 @@ class CommandLineIT {
         assertThat(decant("status").exits(OK).out()).contains("us-east", "us-west", "hot", "cold");
         assertThat(decant("placement list --json").exits(OK).json().findValuesAsText("name"))
                 .contains("hot", "cold");
+    }
+
+    @Test
+    void theLevelIsShownHeldAndResumed() {
+        String level = "format level " + FormatLevel.LATEST.code();
+        assertThat(decant("level hold").exits(OK).out()).contains(level + ", held");
+        assertThat(decant("status").exits(OK).out()).contains(level + ", held", Release.NAME);
+        assertThat(decant("level resume").exits(OK).out()).doesNotContain("held");
+        assertThat(decant("level show").exits(OK).out().strip()).isEqualTo(level);
+        assertThat(decant("node list").exits(OK).out()).contains(Release.NAME);
     }
 
     private JsonNode primaryOf(String table) {

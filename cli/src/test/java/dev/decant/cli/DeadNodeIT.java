@@ -1,5 +1,6 @@
 package dev.decant.cli;
 
+import dev.decant.protocol.level.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -45,7 +46,7 @@ class DeadNodeIT {
                         .servers(1)
                         .movers(1)
                         .nodeHeapMiB(384));
-        eventually(() -> assertThat(decant("status")).containsPattern("3/3 up +-"));
+        eventually(() -> assertThat(decant("status")).containsPattern("3/3 up +" + Release.NAME + " +-"));
         cluster.kill(DEAD);
     }
 

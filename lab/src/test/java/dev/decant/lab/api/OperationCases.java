@@ -1,5 +1,7 @@
 package dev.decant.lab.api;
 
+import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.level.Release;
 import static dev.decant.lab.api.Api.doc;
 import static dev.decant.lab.api.Sites.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -264,6 +266,17 @@ abstract class OperationCases {
                     return api.get("/v1/nodes").json().findValues("requestsPerSecond");
                 },
                 rates -> rates.stream().anyMatch(it -> it.asLong() > 0));
+    }
+
+    @Test
+    void aNewClusterIsAtTheLatestLevelAndEveryProcessShowsItsRelease() {
+        JsonNode level = api.get("/v1/level").expect(200).json();
+        assertThat(level.get("current").asInt()).isEqualTo(FormatLevel.LATEST.code());
+        assertThat(level.get("waitingFor")).isEmpty();
+        assertThat(api.get("/v1/status").json().findValuesAsText("release")).containsOnly(Release.NAME);
+        assertThat(api.get("/metrics").text())
+                .containsPattern("decant_release\\{.*release=\"" + Release.NAME + "\".*} 1")
+                .containsPattern("decant_format_level\\{.*} " + FormatLevel.LATEST.code());
     }
 
     @Test
