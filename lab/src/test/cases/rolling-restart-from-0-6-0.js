@@ -1,7 +1,7 @@
 // release: 1827d500
 // cluster: --sites 2 --nodes 3 --shared-ring --servers 3 --movers 2 --delay 40ms --node-heap 384
 // Every process of 0.6.0 restarts on this release, in turn, under checked traffic, and no request may fail. Two tables move during
-// every restart. While the format level is held, one site goes back to 0.6.0 and must read all that this release has written.
+// every restart, and in every mixture. While the format level is held, one site goes back to 0.6.0 and must read all that this release has written.
 // Then the level rises, beside a paused server and mover of 0.6.0, which must be shut out when they wake.
 // ORDER=mover,server,storage takes the roles in another order.
 'use strict';
@@ -59,17 +59,21 @@ probe('rolling-restart-from-0-6-0', async () => {
   const level = async () => (await answer(first, 'GET', '/v1/level')).json;
 
   let turn = 0;
-  async function roll(some, isBack) {
+  function moveTwoTables() {
+    const shape = {placement: ++turn % 2 ? 'cold' : 'hot', shards: turn % 2 ? 8 : 2, retain: '0s'}, server = turn % 4 < 2 ? west : east;
+    return Promise.all([restless, '/v1/tables/load-0'].map(path => move(server, path, shape, 'purged')));
+  }
+  async function roll(some, {isBack = false, inEachMixture = false} = {}) {
     for (const p of inTurn(some)) {
-      const shape = {placement: ++turn % 2 ? 'cold' : 'hot', shards: turn % 2 ? 8 : 2, retain: '0s'}, server = turn % 2 ? west : east;
-      await Promise.all([restart(p, isBack), ...[restless, '/v1/tables/load-0'].map(path => move(server, path, shape, 'purged'))]);
+      await Promise.all([restart(p, isBack), moveTwoTables()]);
+      if (inEachMixture) await moveTwoTables();
       say(`${p.name} runs ${isBack ? '0.6.0 again' : 'this release'}, and two tables have moved`);
     }
   }
 
   await roll([first]);
-  say(decant('level', 'hold', '--url', first.url).trim().replaceAll('\n', '; '));
-  await roll(others);
+  decant('level', 'hold', '--url', first.url);
+  await roll(others, {inEachMixture: true});
   const {waitingFor} = await level();
   same(sleepers.map(p => waitingFor.filter(it => it.includes(p.name)).length).concat(waitingFor.length), [1, 1, 2], `those that lag, ${waitingFor}`);
   const shown = async () => Object.fromEntries([...(await answer(first, 'GET', '/v1/status')).json.sites.flatMap(it => it.processes),
@@ -81,7 +85,7 @@ probe('rolling-restart-from-0-6-0', async () => {
   signal(sleepers, 'SIGSTOP');
   const [goOnWith] = await Promise.all([useNewTable(east, 'held-level'), sleep(30)]);
   same((await level()).current, 3, 'the held level');
-  await roll(eastern, true);
+  await roll(eastern, {isBack: true});
   signal(sleepers, 'SIGCONT');
   promise(await within(120, () => ready(sleeper)), 'the paused server got no lease while the level was held');
   await goOnWith(sleeper);
@@ -91,7 +95,7 @@ probe('rolling-restart-from-0-6-0', async () => {
   await roll(eastern);
   signal(sleepers, 'SIGSTOP');
   decant('level', 'resume', '--url', first.url);
-  await Promise.all([awaitRise(), move(west, restless, {placement: 'hot', shards: 3, retain: '0s'}, 'purged')]);
+  await Promise.all([awaitRise(), move(west, restless, {placement: 'hot', shards: 16, retain: '0s'}, 'purged')]);
   say('the level has risen');
 
   signal(sleepers, 'SIGCONT');
