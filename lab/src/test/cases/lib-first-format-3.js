@@ -100,4 +100,4 @@ async function storeEverything() {
   };
 }
 
-module.exports = {THIS_RELEASE, install, uninstall, awaitThisRelease, awaitEarlierRelease, awaitRise, storeEverything};
+module.exports = {THIS_RELEASE, urlOf, install, uninstall, awaitThisRelease, awaitEarlierRelease, awaitRise, storeEverything};

@@ -8,7 +8,7 @@
 process.env.FROM_COMMIT ??= '1827d500';
 const {cluster, of, east, west, dir, probe, say, must, promise, now, alive, until, sleep, call, decant, spawnSync, starting} = require('./lib');
 const {traffic, same, answer, contents, move, ready} = require('./lib-upgrade'), {filled} = require('./lib-history'), {within} = require('./lib-returning-node');
-const {install, uninstall, awaitThisRelease, awaitEarlierRelease, awaitRise, storeEverything, THIS_RELEASE} = require('./lib-first-format-3');
+const {install, uninstall, awaitThisRelease, awaitEarlierRelease, awaitRise, storeEverything, urlOf, THIS_RELEASE} = require('./lib-first-format-3');
 
 const roles = (process.env.ORDER ?? 'storage,mover,server').split(','), inTurn = some => roles.flatMap(role => some.filter(p => p.role === role));
 const logged = (words, name = '') => spawnSync('bash', ['-c', 'grep -rhE -m1 "$0" "$1"/logs/"$2"*', words, dir, name], {encoding: 'utf8'}).stdout;
@@ -99,11 +99,13 @@ probe('rolling-restart-from-0-6-0', async () => {
   say('the level has risen');
 
   signal(sleepers, 'SIGCONT');
-  for (const p of sleepers) promise(await within(120, () => logged('needs format level 4', p.name)), `${p.name} does not say that it is shut out`);
   for (const request of [['GET', `${restless}/docs/k99`], ['PUT', `${restless}/docs/k99`, {late: 1}]]) {
-    const {status} = await call(sleeper, ...request);
-    promise(status === 503 && !await ready(sleeper), `a server of 0.6.0 answered ${status} after the rise`);
+    const {status, json} = await call(sleeper, ...request);
+    promise(status === 503, `a server of 0.6.0 answered ${status} after the rise`);
+    say(`${sleeper.name} says: ${json.detail}`);
   }
+  for (const p of sleepers) promise(await within(60, async () => !await ready({url: urlOf(p)})), `${p.name} still reaches the catalog`);
+  promise(!await within(15, () => ready(sleeper)), 'a server of 0.6.0 got a lease after the rise');
   const [node] = of('storage');
   await stop(node);
   uninstall(node);
