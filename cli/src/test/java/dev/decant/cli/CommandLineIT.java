@@ -1,7 +1,5 @@
 package dev.decant.cli;
 
-import dev.decant.protocol.level.FormatLevel;
-import dev.decant.protocol.level.Release;
 import static dev.decant.cli.terminal.ExitCode.FAILED;
 import static dev.decant.cli.terminal.ExitCode.OK;
 import static dev.decant.cli.terminal.ExitCode.REFUSED;
@@ -16,6 +14,8 @@ import dev.decant.client.DecantClient;
 import dev.decant.client.Document;
 import dev.decant.cluster.ClusterProcess;
 import dev.decant.cluster.LocalCluster;
+import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.level.Release;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

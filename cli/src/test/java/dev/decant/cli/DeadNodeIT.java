@@ -1,6 +1,5 @@
 package dev.decant.cli;
 
-import dev.decant.protocol.level.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +9,7 @@ import dev.decant.cluster.ClusterProcess.Role;
 import dev.decant.cluster.ClusterShape;
 import dev.decant.cluster.LocalCluster;
 import dev.decant.cluster.layout.ServiceProcess;
+import dev.decant.protocol.level.Release;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

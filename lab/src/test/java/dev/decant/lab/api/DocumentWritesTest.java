@@ -18,10 +18,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.documents.Documents;
 import dev.decant.protocol.documents.LiveSet;
 import dev.decant.protocol.documents.LostWrites;
-import dev.decant.protocol.lease.ServerRegistry;
 import dev.decant.protocol.port.Aside;
-import dev.decant.protocol.port.MetadataRow;
-import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Overloaded;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
@@ -149,21 +146,10 @@ class DocumentWritesTest {
     }
 
     @Test
-    void reservationsKeepTheirFormatWhileAServerOfAnEarlierReleaseRuns() {
-        MetadataStore catalog = portsOf(fast).metadata();
-        byte[] heartbeat = world.await(catalog.read(ServerRegistry.PARTITION, "", 1))
-                .get(0)
-                .value();
-        String old = "old@0123456789abcdef";
-        world.await(catalog.write(ServerRegistry.PARTITION, List.of(new MetadataRow(old, 1, heartbeat))));
+    void reservationsCarryAMarkOnlyOnceThereHasBeenALoss() {
+        assertThat(formatAfterAWhile()).isEqualTo(1);
         recordALoss();
-        assertThat(formatAfterAWhile()).as("while it is paused").isEqualTo(1);
-
-        world.await(catalog.erase(ServerRegistry.PARTITION, old, old, 1));
-        assertThat(formatAfterAWhile()).as("once it is forgotten").isEqualTo(2);
-
-        world.await(catalog.write(ServerRegistry.PARTITION, List.of(new MetadataRow(old, 2, heartbeat))));
-        assertThat(formatAfterAWhile()).as("after its return").isEqualTo(1);
+        assertThat(formatAfterAWhile()).isEqualTo(2);
     }
 
     private int formatAfterAWhile() {

@@ -1,7 +1,5 @@
 package dev.decant.lab.api;
 
-import dev.decant.protocol.level.FormatLevel;
-import dev.decant.protocol.level.Release;
 import static dev.decant.lab.api.Api.doc;
 import static dev.decant.lab.api.Sites.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -20,6 +18,8 @@ import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.OrderRank;
+import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.level.Release;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Key;
@@ -270,7 +270,7 @@ abstract class OperationCases {
 
     @Test
     void aNewClusterIsAtTheLatestLevelAndEveryProcessShowsItsRelease() {
-        JsonNode level = api.get("/v1/level").expect(200).json();
+        JsonNode level = api.get("/v1/level").expect(200);
         assertThat(level.get("current").asInt()).isEqualTo(FormatLevel.LATEST.code());
         assertThat(level.get("waitingFor")).isEmpty();
         assertThat(api.get("/v1/status").json().findValuesAsText("release")).containsOnly(Release.NAME);
