@@ -31,29 +31,26 @@ class AssumptionsTest {
         assumeFalse(tell(story).contains(Story.BROKEN + "P2"), "expected to fail: its memory vouches for the old disk");
     }
 
+    /** Every node then has the state that a loss of power before the write would have left, in which the site must serve. */
     @Test
-    void oldDisksThatNoWitnessKnowsWaitForASilentReplica() {
+    void aWriteThatNeverLeftItsSiteIsLostWithItsOldDisks() {
         String told = tell("""
                 deploy east,west
                 create hot/1
                 await table
                 wait 5s
                 wire west-hot* east-hot* roll refused
+                wire east-hot* * pull,catch-up refused
                 node west-hot* copy
-                wire east-hot* * pull,catch-up,fetch refused
-                wire east-hot3 west-* * open
                 put k 1 at west-s1
-                wait 15s
-                node east-hot3 kill
                 node west-hot* put-back,power-off
                 unwire
                 node west-hot* recover
-                wait 30s
+                await nodes
                 get k at west-s1
                 """);
-        assertThat(told).contains("put k 1 at west-s1\n  ok");
 
-        assumeFalse(told.contains("not found"), "expected to fail: they pass for a loss of power");
+        assertThat(told).contains("put k 1 at west-s1\n  ok").endsWith("get k at west-s1\n  not found\n");
     }
 
     /** Its server has reached neither the table nor the ballots, so no other can know of the write. It is not told write-pending. */

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import java.util.stream.Stream;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
@@ -225,7 +226,7 @@ final class Commit {
         if (term.isAfter(terms.known().get(seat))) {
             List<Term> known = new ArrayList<>(terms.known());
             known.set(seat, term);
-            terms = new Layout.Terms(terms.own(), List.copyOf(known), terms.log(), terms.signs());
+            terms = new Layout.Terms(terms.own(), List.copyOf(known), terms.log(), terms.signs(), terms.foretold());
         }
     }
 
@@ -236,12 +237,22 @@ final class Commit {
                 own,
                 terms.known(),
                 log,
-                Optional.of(terms.signs().map(signs::and).orElse(signs)));
+                Optional.of(terms.signs().map(signs::and).orElse(signs)), terms.foretold());
         learn(self.seat(), own);
     }
 
     void dropLossSigns() {
-        terms = new Layout.Terms(terms.own(), terms.known(), terms.log(), Optional.empty());
+        terms = new Layout.Terms(terms.own(), terms.known(), terms.log(), Optional.empty(), terms.foretold());
+    }
+
+    void learn(List<Foretold> notices) {
+        terms = terms.with(Foretold.merge(
+                Stream.concat(terms.foretold().stream(), notices.stream()).toList(), state.vector()));
+    }
+
+    void dropForetoldBy(int seat) {
+        terms = terms.with(
+                terms.foretold().stream().filter(it -> it.seat() != seat).toList());
     }
 
     /** It keeps no key of a sealed shard, which may have to be erased. */

@@ -25,7 +25,8 @@ record Core(
         PendingRows pending,
         WriteQueue queue,
         Timers timers,
-        Forgotten forgotten) {
+        Forgotten forgotten,
+        Foretelling foretelling) {
 
     static Core of(ReplicaContext context, GuardedDisk disk, ReplicaState state) {
         RowRoom.Tenant room = context.room().new Tenant(Group.hasLines(state.group()));
@@ -45,7 +46,8 @@ record Core(
                 pending,
                 queue,
                 new Timers(context.ports().loop()),
-                new Forgotten());
+                new Forgotten(),
+                new Foretelling());
     }
 
     Holder self() {

@@ -1,5 +1,7 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.Group;
+import java.util.function.Supplier;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -84,7 +86,11 @@ final class Follower {
         Echoes echoes = new Echoes(rest, echoed);
         List<Changes> changes = batch.changes();
         boolean[] isAdopted = {false};
-        CompletableFuture<Void> stored = intake.sift(bare).thenCompose(sifted -> {
+        // Every step of a move waits for the catalog's rows, and a backlog for each of its pages.
+        boolean mayWait = !isHurried(grace)
+                && batch.cutAt().isEmpty()
+                && !Group.isCatalog(core.state().group());
+        Supplier<CompletableFuture<Void>> store = () -> intake.sift(bare).thenCompose(sifted -> {
             List<Changes> rows = new ArrayList<>(sifted.unlogged());
             batch.changes().stream().filter(it -> !it.rows().isEmpty()).forEach(rows::add);
             isAdopted[0] = sifted.lacking().isEmpty() && turn.isDone();
@@ -102,6 +108,7 @@ final class Follower {
                     .thenRun(() -> echoes.addSealedAmong(
                             changes, shard -> core.state().shard(shard).state().isSealed()));
         });
+        CompletableFuture<Void> stored = intake.foretell(changes, batch.vector(), mayWait, store);
         return new Applying(
                 stored,
                 stored.thenCompose(done -> turn)

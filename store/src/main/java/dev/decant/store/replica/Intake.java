@@ -1,5 +1,7 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.LogVector;
+import java.util.function.Supplier;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
@@ -122,7 +124,11 @@ final class Intake {
                 () -> links.callAgain(sender, PeerCalls.FETCH, wanted(lacking.subList(next[0], lacking.size())))
                         .thenCompose(fetched -> {
                             next[0] += fetched.answered();
-                            return store(fetched.changes(), fetched.seals());
+                            return foretell(
+                                    fetched.changes(),
+                                    fetched.vector().orElse(LogVector.EMPTY),
+                                    false,
+                                    () -> store(fetched.changes(), fetched.seals()));
                         }));
     }
 
@@ -181,6 +187,14 @@ final class Intake {
             last.keys().add(entry.head.key());
         }
         return new PeerCalls.Fetch(wanted);
+    }
+
+    /** Every store of rows that the sender has sent goes through this. See {@link Foretelling}. */
+    CompletableFuture<Void> foretell(
+            List<Changes> sent, LogVector senderHad, boolean mayWait, Supplier<CompletableFuture<Void>> store) {
+        return sent.stream().allMatch(it -> it.rows().isEmpty())
+                ? store.get()
+                : core.foretelling().before(core, sender.from().site(), senderHad, mayWait, store);
     }
 
     CompletableFuture<Void> store(List<Changes> changes, List<Shard> seals) {

@@ -62,6 +62,7 @@ final class Meetings {
                             for (int seat = 0; seat < Group.FULL_SEATS; seat++) {
                                 commit.learn(seat, met.answer.body().terms().get(seat));
                             }
+                            commit.learn(met.answer.body().foretold());
                         })
                         .thenApply(learnt -> {
                             requireLatestTerm();

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.LogVector;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
@@ -144,7 +145,7 @@ final class OtherSites {
                 : follower.catchUp(mark.from()).thenAccept(answer -> Links.requireSameRun(mark, answer));
     }
 
-    /** The third replica is not needed, but may be the only one to show that disks here are old. */
+    /** The third replica is not needed unless it has foretold rows that this one lacks, but may be the only one to show that disks here are old. */
     private CompletableFuture<Void> coverSite(String site) {
         CompletableFuture<List<Answer<Position>>> enough = new CompletableFuture<>();
         List<Answer<Position>> heard = new ArrayList<>();
@@ -165,7 +166,24 @@ final class OtherSites {
                 .thenCompose(taken -> CompletableFuture.anyOf(
                         Async.bestEffort(all),
                         Async.sleep(core.loop(), core.limits().probeEvery())))
-                .thenCompose(waited -> Async.bestEffort(Async.forEach(List.copyOf(heard), 1, this::cover)));
+                .thenCompose(waited -> Async.bestEffort(Async.forEach(List.copyOf(heard), 1, this::cover)))
+                .thenCompose(tried -> mayLackForetoldRows(heard)
+                        ? all.thenCompose(marks -> Async.forEach(marks, 1, this::cover))
+                        : Async.done());
+    }
+
+    /**
+     * Whether a replica that has not been covered was about to store rows from a part of this site's logs that no disk here has now.
+     * A loss of power alone never leads to that, as the neighbours then have every vector that they have ever sent.
+     */
+    private boolean mayLackForetoldRows(List<Answer<Position>> heard) {
+        LogVector own = core.state().vector();
+        return heard.stream()
+                .flatMap(it -> it.body().foretold().stream())
+                .filter(notice -> !own.covers(notice.vector()))
+                .anyMatch(notice -> heard.stream()
+                        .noneMatch(it -> it.from().seat() == notice.seat()
+                                && own.covers(it.body().vector())));
     }
 
     private static boolean areEnough(Voice one, Voice other) {

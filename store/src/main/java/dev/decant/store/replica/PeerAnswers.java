@@ -1,5 +1,7 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.LogVector;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
@@ -27,13 +29,14 @@ final class PeerAnswers {
         handlers.on(
                 PeerCalls.PING,
                 (site, nothing) -> CompletableFuture.completedFuture(
-                        new PeerCalls.Position(core.state().vector())));
-        handlers.on(
-                PeerCalls.FETCH,
-                (site, fetch) -> core.read(snapshot -> fetch(snapshot, fetch)).thenApply(fetched -> {
-                    core.requireMayTellSeals(site, !fetched.seals().isEmpty());
-                    return fetched;
-                }));
+                        new PeerCalls.Position(core.state().vector(), core.state().terms().foretold().stream().filter(it -> it.site().equals(site)).toList())));
+        handlers.on(PeerCalls.FETCH, (site, fetch) -> {
+            boolean withVector = core.isFar(site) && core.context().quorums().level().hasReached(FormatLevel.V4);
+            return core.read(snapshot -> fetch(snapshot, fetch, withVector)).thenApply(fetched -> {
+                core.requireMayTellSeals(site, !fetched.seals().isEmpty());
+                return fetched;
+            });
+        });
         handlers.on(
                 PeerCalls.COMPARE,
                 (site, compare) -> core.read(snapshot -> compare(snapshot, compare))
@@ -44,7 +47,8 @@ final class PeerAnswers {
         handlers.on(PeerCalls.FILLS, (site, ask) -> CompletableFuture.completedFuture(fills(ask)));
     }
 
-    private Fetched fetch(Snapshot snapshot, PeerCalls.Fetch fetch) {
+    private Fetched fetch(Snapshot snapshot, PeerCalls.Fetch fetch, boolean withVector) {
+        Optional<LogVector> vector = withVector ? Optional.of(snapshot.vector()) : Optional.empty();
         List<PeerCalls.Changes> changes = new ArrayList<>();
         List<Shard> seals = new ArrayList<>();
         int answered = 0;
@@ -68,11 +72,11 @@ final class PeerAnswers {
                 answered++;
                 room -= row.isPresent() ? Rows.weight(row.get()) : 0;
                 if (room <= 0) {
-                    return new Fetched(changes, seals, answered);
+                    return new Fetched(changes, seals, answered, vector);
                 }
             }
         }
-        return new Fetched(changes, seals, answered);
+        return new Fetched(changes, seals, answered, vector);
     }
 
     /** Keys that only fills have brought are left out, as a log that had never been trimmed would not have them either. */

@@ -44,6 +44,11 @@ final class PeerCalls {
     static final Call<Call.Nothing, LossSigns> SIGNS =
             new Call<>(148, "signs", Callee.REPLICA, Lane.STREAM, Call.Nothing.class, LossSigns.class);
 
+    /** Done once the notice is synced. */
+    static final Call<Foretell, Nothing> FORETELL = call(170, "foretell", Foretell.class, Nothing.class);
+    /** Done once the replica has stored, or has failed to store, all the rows that it has foretold so far. */
+    static final Call<Nothing, Nothing> AWAIT_FORETOLD = call(171, "await-foretold", Nothing.class, Nothing.class);
+
     private PeerCalls() {}
 
     private static <Q extends Record, A extends Record> Call<Q, A> call(
@@ -51,7 +56,15 @@ final class PeerCalls {
         return new Call<>(code, name, Callee.REPLICA, Lane.STREAM, request, answer);
     }
 
-    record Position(@Tag(1) LogVector vector) {}
+    /** @param foretold in the answer to a ping, the neighbours' notices of rows from the caller's site */
+    record Position(@Tag(1) LogVector vector, @Tag(64) List<Foretold> foretold) {
+        Position(LogVector vector) {
+            this(vector, List.of());
+        }
+    }
+
+    /** @param mayWait whether the notice may wait a little for a sync that is made anyway */
+    record Foretell(@Tag(1) Foretold notice, @Tag(2) boolean mayWait) {}
 
     /**
      * Credit for one more page of a stream. The sender keeps it until it has something to send.
@@ -143,11 +156,15 @@ final class PeerCalls {
             @Tag(2) Origin origin,
             @Tag(3) List<Key> keys) {}
 
-    /** @param answered how many of the keys it speaks of. One without a row is sealed, or the catalog has forgotten it */
+    /**
+     * @param answered how many of the keys it speaks of. One without a row is sealed, or the catalog has forgotten it
+     * @param vector the sender's, for a caller in another site. The rows may be newer than the entries for which they were asked
+     */
     record Fetched(
             @Tag(1) List<Changes> changes,
             @Tag(2) List<Shard> seals,
-            @Tag(3) int answered) {}
+            @Tag(3) int answered,
+            @Tag(64) Optional<LogVector> vector) {}
 
     /** @param mostBytes of the page, or 0 for a whole one */
     record Compare(
@@ -166,11 +183,13 @@ final class PeerCalls {
      * @param terms the latest of each seat. Unlike a voice, they tell of a successor in the replica's own
      * @param replaced the term that the announced one has replaced, if this run of the replica voted until then
      * @param signs of its own disk, while it does not vote
+     * @param foretold the notices that it keeps. A successor may take its seat while the neighbour that gave them is silent
      */
     record Known(
             @Tag(1) List<Term> terms,
             @Tag(64) Optional<Term> replaced,
-            @Tag(65) Optional<LossSigns> signs) {}
+            @Tag(65) Optional<LossSigns> signs,
+            @Tag(66) List<Foretold> foretold) {}
 
     /** @param buckets of the caller's {@link FillDigest}. Shards in buckets that agree are left out */
     record AskFills(@Tag(1) List<Long> buckets, @Tag(2) Optional<Shard> from) {}

@@ -46,6 +46,7 @@ final class Run implements LocalReplica {
     private final LogTrimmer trimmer;
     private final Backstop backstop;
     private final OwnRemains remains;
+    private final ForetoldRows foretold;
     private final Vote vote;
     private final LogAnswers feeds;
 
@@ -77,6 +78,8 @@ final class Run implements LocalReplica {
             new BallotKeeper(core).serve(handlers);
         }
         new PeerAnswers(core).serve(handlers);
+        foretold = new ForetoldRows(core, links, follower);
+        foretold.serve(handlers);
         feeds = new LogAnswers(core);
         feeds.serve(handlers);
         new CloneSource(core).serve(handlers);
@@ -112,6 +115,7 @@ final class Run implements LocalReplica {
         vote.resignIfReplaced();
         tail().age();
         subscriptions.review();
+        foretold.dropThoseThatLinger();
     }
 
     LogTail tail() {

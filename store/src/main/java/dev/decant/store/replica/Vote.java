@@ -101,7 +101,8 @@ final class Vote {
                 lastKnown,
                 Optional.ofNullable(replaced.get(announce.seat()))
                         .filter(it -> lastKnown.get(announce.seat()).equals(announce.term())),
-                core.state().terms().signs().filter(it -> !isVoting()));
+                core.state().terms().signs().filter(it -> !isVoting()),
+ core.state().terms().foretold());
     }
 
     /** Done once the replica has a term in which it may answer. */
