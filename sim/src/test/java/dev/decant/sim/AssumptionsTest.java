@@ -16,19 +16,22 @@ class AssumptionsTest {
             wait 1s
             """;
 
+    /** To the other two that is a pause beside a dead node, with no write, in which they must answer. */
     @Test
-    void aMachineThatIsResumedWithItsMemoryMakesNoStaleQuorum() {
-        String story = BEFORE + """
+    void aResumedMachineBesideASilentNeighbourServesWithoutTheirWrites() {
+        String told = tell(BEFORE + """
                 wire east-hot* * pull,catch-up refused
-                node east-hot1 copy
+                node east-hot1 save
+                wait 5s
                 wire east-s1 east-hot3 write refused
                 put k 1
-                node east-hot1 resume,recover
-                wait 1s
-                """;
-        assertThat(tell(story.replace("resume", "put-back"))).doesNotContain(Story.BROKEN);
+                node east-hot2 kill
+                wire east-hot* * roll refused
+                node east-hot1 resume
+                get k
+                """);
 
-        assumeFalse(tell(story).contains(Story.BROKEN + "P2"), "expected to fail: its memory vouches for the old disk");
+        assertThat(told).contains("put k 1\n  ok").contains("get k\n" + Story.BROKEN + "P2");
     }
 
     /** Every node then has the state that a loss of power before the write would have left, in which the site must serve. */

@@ -222,12 +222,22 @@ public final class Drive {
         return aside.stream().filter(it -> it.replica.equals(replica)).map(it -> it.wreck.shown());
     }
 
-    /** Gives an action that puts back what the machine's memory says of its folders now. */
-    public Runnable saveProofs() {
-        List<Runnable> restores = new ArrayList<>();
+    /**
+     * Takes the folders from the process that has them open, and gives an action that hands them back to it, with the files and the
+     * proofs that they have now. Another process can run on them meanwhile, and must have ended by then.
+     */
+    Runnable snapshot() {
+        Copy copy = copy();
+        List<Runnable> restores = new ArrayList<>(List.of(() -> putBack(copy), this::loseProofs));
         for (Folder folder : folders.values()) {
             Folder.Proof proof = folder.proof;
-            restores.add(() -> folder.proof = proof);
+            SimulatedDisk opening = folder.opening;
+            folder.opening = null;
+            restores.add(() -> {
+                folder.proof = proof;
+                folder.opening = opening;
+                folder.isResumed = true;
+            });
         }
         return () -> restores.forEach(Runnable::run);
     }

@@ -32,6 +32,9 @@ public final class Folder {
 
     boolean isDamaged;
 
+    /** It has been put back together with its machine's memory, and its replica has not caught up since. */
+    boolean isResumed;
+
     /** What is left of it while it is damaged. */
     private Wreck readable = Wreck.UNREADABLE;
 

@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import java.util.function.Consumer;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.Trace;
@@ -96,6 +97,35 @@ public final class SimulatedNode {
         note(copy.equals(Drive.Copy.EMPTY) ? "gets an EMPTY DISK" : "gets an OLD DISK");
         kill();
         drive.putBack(copy);
+    }
+
+    /**
+     * Saves the whole machine, and gives the action that resumes it. No heap can be copied, so the process itself is kept as the
+     * snapshot, and a new one on the same disk and memory lives its future. Resuming ends that one, and lets the first go on from
+     * where it was, with its old disk and without its connections.
+     *
+     * @param halt stops the saved process, and so decides what its clocks will show
+     */
+    public Runnable snapshot(Consumer<Machine> halt) {
+        note("is SAVED with its memory");
+        Machine saved = machine;
+        SimulatedWorkers savedWorkers = workers;
+        StoreNode savedNode = node;
+        halt.accept(saved);
+        saved.setLink(Machine.Link.DEAF);
+        Runnable disk = drive.snapshot();
+        boot();
+        return () -> {
+            note("is RESUMED from its snapshot");
+            kill();
+            disk.run();
+            machine = saved;
+            workers = savedWorkers;
+            node = savedNode;
+            store.network().listen(machine, self.ring(), node);
+            machine.setLink(Machine.Link.UP);
+            machine.wake();
+        };
     }
 
     public void empty() {

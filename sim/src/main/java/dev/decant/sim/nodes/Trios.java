@@ -179,6 +179,12 @@ public final class Trios implements Drive.Watcher {
         if (member.vote().isEmpty()) {
             return false;
         }
+        // A poll takes its answer only while the third replica is silent, which the guarantees assume away.
+        if (member.folder().isResumed && member.vote().orElseThrow().unsure()) {
+            member.voter = null;
+            return false;
+        }
+        member.folder().isResumed = false;
         store.trace()
                 .note(
                         member.node(),

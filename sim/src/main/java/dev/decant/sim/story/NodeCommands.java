@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.sim.machine.Machine;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
@@ -31,7 +32,7 @@ final class NodeCommands {
     private final CallTraps traps;
     private final WireTraps wire;
     private final Map<SimulatedNode, Drive.Copy> copies = new LinkedHashMap<>();
-    private final Map<SimulatedNode, Runnable> memories = new HashMap<>();
+    private final Map<SimulatedNode, Runnable> snapshots = new HashMap<>();
     private final Map<SimulatedNode, List<Holder>> successors = new HashMap<>();
 
     NodeCommands(StoryWorld stage, CallTraps traps) {
@@ -94,10 +95,10 @@ final class NodeCommands {
                 case "pass-reads" -> node.drive().failReadsOf(replica -> false);
                 case "spoil" ->
                     node.drive().folders().forEach(it -> it.spoil(words.word(3).getBytes(UTF_8)));
-                case "resume" -> {
-                    putBack(node);
-                    requireNonNull(memories.get(node)).run();
-                }
+                case "save" -> save(node, it -> it.pause(Faults.UNTIL_RECOVERED));
+                case "save-suspended" -> save(node, it -> it.suspend(Faults.UNTIL_RECOVERED));
+                case "save-frozen" -> save(node, it -> it.freeze(Faults.UNTIL_RECOVERED));
+                case "resume" -> requireNonNull(snapshots.remove(node)).run();
                 case "die" -> node.die();
                 case "pause" -> node.machine().pause(Faults.UNTIL_RECOVERED);
                 case "recover" -> node.recover();
@@ -126,7 +127,10 @@ final class NodeCommands {
 
     private void copy(SimulatedNode node) {
         copies.put(node, node.drive().copy());
-        memories.put(node, node.drive().saveProofs());
+    }
+
+    private void save(SimulatedNode node, Consumer<Machine> halt) {
+        snapshots.put(node, node.snapshot(halt));
     }
 
     private void putBack(SimulatedNode node) {

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The simulator cannot put a process's memory back. So the witnesses are told what the node's forgotten future would have told them. */
+/** The roll call. Where a test needs an exact position, it tells the witnesses what the node's forgotten future would have told them. */
 class ResumedMachineTest {
     private final StoreWorld store = new StoreWorld(1, "east");
     private final SimulatedNode resumed = store.node("east-hot1");
@@ -35,14 +35,12 @@ class ResumedMachineTest {
     @Test
     void soItIsIfItsProcessAndAllOfItsWitnessesHaveRestarted() {
         store.create("t", "hot", 1);
-        Drive.Copy disk = resumed.drive().copy();
-        Runnable memory = resumed.drive().saveProofs();
+        Runnable resume = resumed.snapshot(it -> it.pause(Long.MAX_VALUE / 2));
         store.put("east", "t", "k", "1");
         store.world().runFor(ofSeconds(1));
 
+        resume.run();
         store.world().nodes().nodes().forEach(SimulatedNode::kill);
-        resumed.putBack(disk);
-        memory.run();
         store.world().nodes().nodes().forEach(SimulatedNode::restart);
 
         assertThat(store.world()

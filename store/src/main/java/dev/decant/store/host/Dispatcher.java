@@ -17,7 +17,6 @@ import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
 import dev.decant.store.format.Tagged;
-import dev.decant.store.format.Term;
 import dev.decant.store.format.Voice;
 import dev.decant.store.port.Network;
 import dev.decant.store.replica.LocalReplica;
@@ -32,6 +31,7 @@ record Dispatcher(
         NodeRef self,
         CharterSource charters,
         Duration lease,
+        ClockWatch clock,
         Handlers own,
         Function<ReplicaId, LocalReplica> replicas,
         EventListener events)
@@ -59,18 +59,19 @@ record Dispatcher(
         LocalReplica run = replicas.apply(head.replica().get());
         Handlers.Bound<?, ?> bound = run.handlers().find(head.code());
         boolean mustVote = bound.call().callee() == Call.Callee.VOTER;
-        Term term = voiceOf(run, mustVote).term();
+        Voice before = voiceOf(run, mustVote);
         return bound.handle(head.site(), in).thenApply(body -> {
             // After the work, so that the answer tells of every join whose marks may lack that work.
             Voice voice = voiceOf(run, mustVote);
-            if (mustVote && !voice.term().equals(term)) {
+            if (mustVote && !voice.term().equals(before.term())) {
                 throw new Unavailable("its replica has joined again meanwhile");
             }
             requireMember(head);
             return Tagged.encode(
                     new AnswerHead(
                             "",
-                            Optional.of(voice),
+                            // The work may have been done before the replica had caught up.
+Optional.of(before.unsure() ? voice.asUnsure() : voice),
                             Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0,
                             0,
                             charters.floorFor(head.site())),
@@ -78,11 +79,15 @@ record Dispatcher(
         });
     }
 
-    private static Voice voiceOf(LocalReplica run, boolean mustVote) {
+    private Voice voiceOf(LocalReplica run, boolean mustVote) {
         if (!run.isOpen()) {
             throw new Unavailable("its replica has closed its disk");
         }
         Voice voice = run.voice();
+        // Here too, as the first thing that a resumed machine does may be to answer.
+        if (clock.look(voice.clockMicros())) {
+            voice = run.voice();
+        }
         if (mustVote && !voice.voting()) {
             throw new Unavailable("it is catching up");
         }

@@ -95,7 +95,8 @@ public final class StoreNode implements Network.Service {
                 lease::renew);
         NodeCalls.Start start = new NodeCalls.Start(ports.loop().random().nextLong());
         Handlers own = new Handlers();
-        this.dispatcher = new Dispatcher(self, store.charters(), access.lease(), own, this::find, ports.events());
+        ClockWatch clock = new ClockWatch(limits, ports.loop().wallMicros(), () -> replicas().forEach(LocalReplica::doubt));
+        this.dispatcher = new Dispatcher(self, store.charters(), access.lease(), clock, own, this::find, ports.events());
         own.on(
                 NodeCalls.GREET,
                 (site, nothing) -> CompletableFuture.completedFuture(new NodeCalls.Greeting(
@@ -132,7 +133,10 @@ public final class StoreNode implements Network.Service {
         knocks.serve(own);
         this.rollCall = new RollCall(store, self, () -> List.copyOf(hosted.values()));
         new Witness(ports, self.name(), limits.rollCallEvery()).serve(own);
-        this.calling = new PeriodicTask(ports.loop(), ports.events(), limits::rollCallEvery, rollCall::round);
+        this.calling = new PeriodicTask(ports.loop(), ports.events(), limits::rollCallEvery, () -> {
+            clock.look(ports.loop().wallMicros());
+            return rollCall.round();
+        });
         this.levelling = store.level().routine();
         noted.ifPresent(this::recall);
         store.level().keepBy(notedLevel, this::noteLevel);

@@ -1,5 +1,6 @@
 package dev.decant.store.quorum;
 
+import java.util.Comparator;
 import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
@@ -30,6 +31,11 @@ public final class Quorums {
     private static final int MOST_POSTPONEMENTS = 10;
     private static final Duration FIRST_REST = Duration.ofMillis(25);
 
+    /** Pairs with fewer unsure replicas come first, and then those without the clock that is furthest behind. */
+    private static final Comparator<List<? extends Answer<?>>> LEAST_DOUBTFUL =
+            Comparator.<List<? extends Answer<?>>>comparingLong(pair -> pair.stream().filter(it -> it.voice().unsure()).count())
+                    .thenComparingLong(pair -> -Math.min(pair.get(0).voice().clockMicros(), pair.get(1).voice().clockMicros()));
+
     private interface Asker<A> {
         CompletableFuture<Answer<A>> ask(Holder holder, int turn, boolean evenIfUnfilled);
     }
@@ -45,6 +51,8 @@ public final class Quorums {
 
     /** Watches the polls in which a holder has failed. */
     private final SlowNodes troubled;
+
+    private final SilentNodes silent;
 
     private final HedgeAllowance pastOne = new HedgeAllowance();
 
@@ -64,6 +72,7 @@ public final class Quorums {
         this.time = new MissedTime(loop::nanos);
         this.slow = new SlowNodes(loop, limits.hedgeAfter());
         this.troubled = new SlowNodes(loop, limits.retryAfter());
+        this.silent = new SilentNodes(loop::nanos, limits.retryAfter());
     }
 
     /** From now on a replica on this host is the first to be asked, so that its documents cross no network. */
@@ -195,6 +204,7 @@ public final class Quorums {
             Async.whenEnded(call, (answer, failure) -> {
                 if (failure == null) {
                     unheardSince.remove(holder.node().name());
+                    silent.heard(holder);
                 }
                 if (failure == null ? !answer.voice().voting() : Async.cause(failure) instanceof Unavailable) {
                     slow.passOver(holder);
@@ -229,6 +239,9 @@ public final class Quorums {
         /** Those of them that are asked to answer all the same. No two of these are a quorum. */
         int secondingSeats;
 
+        /** The best quorum so far, if one of its two may be on a resumed machine. It counts only if the third brings no better. */
+        List<Answer<A>> doubtful = List.of();
+
         int resting;
         boolean hasMetFullDisk;
         boolean hasLookedAgain;
@@ -252,7 +265,9 @@ public final class Quorums {
                 boolean evenIfUnfilled = isAmong(secondingSeats, holder);
                 ear.listen(holder, Async.call(() -> ask.ask(holder, turn, evenIfUnfilled)));
             }
-            if (!quorum.isDone() && resting == 0 && answers.size() + reasons.size() == holders.size()) {
+            if (!quorum.isDone() && !doubtful.isEmpty() && answers.size() + reasons.size() == holders.size()) {
+                doWithoutTheRest();
+            } else if (!quorum.isDone() && resting == 0 && answers.size() + reasons.size() == holders.size()) {
                 if (!hasLookedAgain) {
                     askSuccessors();
                 } else if (!isLooking && isWorthRepeating()) {
@@ -437,16 +452,54 @@ public final class Quorums {
         }
 
         void count(Answer<A> answer) {
+            boolean wasDoubtful = !doubtful.isEmpty();
             if (group.quorum() == 1) {
                 complete(List.of(answer));
             }
             for (Answer<A> earlier : answers) {
                 boolean hasFill = !isAmong(secondingSeats, earlier.from()) || !isAmong(secondingSeats, answer.from());
                 if (hasFill && earlier.voice().agreesWith(answer.voice())) {
-                    complete(List.of(earlier, answer));
-                    return;
+                    List<Answer<A>> pair = List.of(earlier, answer);
+                    if (!earlier.voice().seemsResumedBeside(answer.voice())
+                            && !answer.voice().seemsResumedBeside(earlier.voice())) {
+                        // The next reads then begin with these two.
+                        for (Answer<A> passed : doubtful) {
+if (!passed.from().equals(earlier.from())) { slow.passOver(passed.from()); } }
+                        complete(pair);
+                        return;
+                    }
+                    doubtful = doubtful.isEmpty() || LEAST_DOUBTFUL.compare(pair, doubtful) < 0 ? pair : doubtful;
                 }
             }
+            if (!wasDoubtful && !doubtful.isEmpty()) {
+                awaitTheRest();
+            }
+        }
+
+        void awaitTheRest() {
+            List<Holder> rest = unanswered();
+            if (!rest.stream().allMatch(silent::has)) {
+                troubled.watch(quorum, this::doWithoutTheRest);
+                askRest();
+                return;
+            }
+            complete(doubtful);
+            if (rest.stream().anyMatch(silent::isDue)) {
+                rest.forEach(silent::add);
+                askRest();
+            }
+        }
+
+        /** A site must serve while one replica is away, and cannot tell that from a silent one that alone has a write. */
+        void doWithoutTheRest() {
+            unanswered().forEach(silent::add);
+            complete(doubtful);
+        }
+
+        List<Holder> unanswered() {
+            return holders.stream()
+                    .filter(holder -> answers.stream().noneMatch(it -> it.from().equals(holder)))
+                    .toList();
         }
 
         void complete(List<Answer<A>> enough) {

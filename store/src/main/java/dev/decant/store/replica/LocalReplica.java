@@ -42,6 +42,9 @@ public interface LocalReplica {
 
     Voice voice();
 
+    /** Its machine may just have been resumed from a snapshot. Its voice is unsure until it has what its neighbours have now. */
+    void doubt();
+
     LogVector vector();
 
     /** The next position of the log that it writes. */

@@ -179,6 +179,11 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public void doubt() {
+        vote.doubt();
+    }
+
+    @Override
     public LogVector vector() {
         return core.state().vector();
     }

@@ -43,6 +43,7 @@ final class Vote {
 
     private final Core core;
     private final OwnRemains remains;
+    private final Reassurance reassurance;
     private final long run;
     private final Supplier<Join> joins;
     /** By seat, the term that the latest has replaced, if this run voted until then. */
@@ -61,6 +62,7 @@ final class Vote {
         this.remains = remains;
         this.core = core;
         this.joins = joins;
+        this.reassurance = new Reassurance(core);
         this.run = core.loop().random().nextLong();
         this.lastKnown = core.state().terms().known();
         core.queue().afterEachSync(commit -> noteTerms());
@@ -114,12 +116,20 @@ final class Vote {
         }
         boolean isProven = isProven(Tagged.encode(new Note(terms.own(), true)));
         if (!terms.own().equals(Term.NONE) && !isOut() && (isProven || !Safeguard.VOTE_NEEDS_PROOF.holds())) {
+            if (isProven) {
+                // The note may have come back with the disk, from a snapshot of the whole machine.
+                doubt();
+            }
             vote(terms.own());
             return Async.done();
         }
         // A disk that was put back would otherwise give the positions of entries that it has lost to other rows.
         boolean keepsLog = terms.log() != 0 && !Safeguard.NEW_LOG_AT_JOIN.holds();
         return takeTerm(keepsLog ? terms.log() : core.loop().random().nextLong(1, Long.MAX_VALUE), signsAtOpening());
+    }
+
+    void doubt() {
+        reassurance.doubt();
     }
 
     private LossSigns signsAtOpening() {
@@ -205,7 +215,7 @@ final class Vote {
             told = new ArrayList<>(told);
             told.set(core.self().seat(), terms.own());
         }
-        return new Voice(core.self().seat(), told, isVoting(), run, core.loop().wallMicros());
+        return new Voice(core.self().seat(), told, isVoting(), run, core.loop().wallMicros(), reassurance.isUnsure());
     }
 
     String waitingFor() {

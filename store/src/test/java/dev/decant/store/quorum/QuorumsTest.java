@@ -215,6 +215,52 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
         assertThat(read).isNotDone();
     }
 
+    @Test
+    void aReadPrefersTheThirdReplicaToOneThatMayHaveBeenResumed() {
+        for (Voice resumed : List.of(voice(0, FIRST).asUnsure(), behind(0))) {
+            now += Duration.ofSeconds(1).toNanos();
+            CompletableFuture<Optional<Row>> read = rows.read(STORAGE, KEY);
+            answer(resumed, ReplicaCalls.READ, whole(OLD));
+            answer(1, ReplicaCalls.READ, head(OLD), FIRST);
+            assertThat(read).isNotDone();
+
+            answer(2, ReplicaCalls.READ, whole(NEW), FIRST);
+            answer(1, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+            answer(2, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+            assertThat(read).isCompletedWithValue(Optional.of(NEW));
+            sent.clear();
+        }
+    }
+
+    @Test
+    void aWrongClockBesideASilentReplicaDelaysOneRequestUntilThatAnswersAgain() {
+        CompletableFuture<Void> first = writeWithAWrongClock();
+        assertThat(first).isNotDone();
+        now += StoreLimits.STANDARD.retryAfter().toNanos();
+        List.copyOf(timers).forEach(Runnable::run);
+        assertThat(first).isCompleted();
+
+        assertThat(writeWithAWrongClock()).isCompleted();
+
+        answer(2, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+        assertThat(writeWithAWrongClock()).isNotDone();
+    }
+
+    private CompletableFuture<Void> writeWithAWrongClock() {
+        CompletableFuture<Void> write = rows.write(STORAGE, List.of(NEW), true);
+        answer(behind(0), ReplicaCalls.WRITE, Call.NOTHING);
+        answer(1, ReplicaCalls.WRITE, Call.NOTHING, FIRST);
+        return write;
+    }
+
+    private static Voice behind(int seat) {
+        return new Voice(seat, List.of(FIRST, FIRST, FIRST), true, 1, -2_000_000, false);
+    }
+
+    private static Voice voice(int seat, Term ofSeatZero) {
+        return new Voice(seat, List.of(ofSeatZero, FIRST, FIRST), true, 1, 0, false);
+    }
+
     private static ReplicaCalls.Found whole(Row row) {
         return new ReplicaCalls.Found(List.of(row), List.of(), Optional.empty());
     }
@@ -224,12 +270,15 @@ class QuorumsTest implements ProtocolLoop, Network, GroupViews {
     }
 
     private void answer(int seat, Call<?, ?> call, Record body, Term ofSeatZero) {
+        answer(voice(seat, ofSeatZero), call, body);
+    }
+
+    private void answer(Voice voice, Call<?, ?> call, Record body) {
         Sent asked = sent.stream()
-                .filter(it -> it.seat == seat && it.code == call.code())
+                .filter(it -> it.seat == voice.seat() && it.code == call.code())
                 .findFirst()
                 .orElseThrow();
         sent.remove(asked);
-        Voice voice = new Voice(seat, List.of(ofSeatZero, FIRST, FIRST), true, 1, 0);
         asked.answer.complete(Tagged.encode(new AnswerHead("", Optional.of(voice)), body));
     }
 
