@@ -19,8 +19,12 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The files of a storage node that joins a running local cluster. It is set up like one of those that are there. */
-record AddedNode(ClusterFolder folder, String site, String ring, Optional<String> rack) {
+/**
+ * The files of a storage node that joins a running local cluster. It is set up like one of those that are there.
+ *
+ * @param retired the sites that it shuts out, which a new site's nodes must name
+ */
+record AddedNode(ClusterFolder folder, String site, String ring, Optional<String> rack, List<String> retired) {
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,63}";
 
     /** Gives the file with the node as its last process. The caller holds that file's lock. */
@@ -91,7 +95,8 @@ record AddedNode(ClusterFolder folder, String site, String ring, Optional<String
                                 .put("rack", node.rack())
                                 .put("address", node.calls())
                                 .put("http", node.http())
-                                .put("data", folder.data(node.name()).toString()));
+                                .put("data", folder.data(node.name()).toString())
+                                .putPOJO("retired", retired));
     }
 
     /** A process must still find its cluster when it starts after all of the first nodes have been replaced. */

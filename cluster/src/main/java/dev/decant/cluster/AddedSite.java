@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** The files of a site that joins a running local cluster. It gets a process for each that the model site has. */
-record AddedSite(ClusterFolder folder, String site, String model) {
+record AddedSite(ClusterFolder folder, String site, String model, List<String> retired) {
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,39}";
 
     /** The caller holds the file's lock. */
@@ -35,7 +35,7 @@ record AddedSite(ClusterFolder folder, String site, String model) {
         // The nodes come last, as they put themselves among the others' seeds.
         ClusterFile file = before.withSite(site).withProcesses(all);
         for (ClusterProcess like : requireNonNull(models.get(true))) {
-            file = new AddedNode(folder, site, requireNonNull(like.ring()), Optional.ofNullable(like.rack()))
+            file = new AddedNode(folder, site, requireNonNull(like.ring()), Optional.ofNullable(like.rack()), retired)
                     .addTo(file);
         }
         return file;

@@ -224,7 +224,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         List<ClusterProcess> all = new ArrayList<>();
         ClusterFile.update(folder.clusterFile(), file -> {
-            ClusterFile grown = new AddedNode(folder, site, ring, rack).addTo(file);
+            ClusterFile grown = new AddedNode(folder, site, ring, rack, List.of()).addTo(file);
             all.addAll(grown.processes());
             return grown;
         });
@@ -253,11 +253,15 @@ public final class LocalCluster implements AutoCloseable {
         if (file().predatesTheStore()) {
             throw earlierRelease(dir());
         }
-        String model = readyServerOutside(site).site();
+        ClusterProcess model = readyServerOutside(site);
+        List<String> retired = client(List.of(model)).sites().execute().sites().stream()
+                .filter(it -> it.state().equals("retired") || it.state().equals("retiring"))
+                .map(Sites.Member::name)
+                .toList();
         // A command that failed half way can be given again.
         ClusterFile.update(
                 folder.clusterFile(),
-                file -> file.sites().contains(site) ? file : new AddedSite(folder, site, model).addTo(file));
+                file -> file.sites().contains(site) ? file : new AddedSite(folder, site, model.site(), retired).addTo(file));
         processes().stream()
                 .filter(it -> it.site().equals(site) && it.pid() == 0)
                 .forEach(it -> start(it.name()));

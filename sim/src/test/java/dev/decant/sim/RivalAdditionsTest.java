@@ -1,7 +1,6 @@
 package dev.decant.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
@@ -29,7 +28,7 @@ class RivalAdditionsTest {
                 """);
 
         assertThat(told).contains("add-site north at west-s1\n  ok");
-        assumeFalse(told.contains("site north has not joined"), "expected to fail: both sides have one cluster's id");
+        assertThat(told).contains("add-site north at east-s1\n  refused: invalid-site");
         assertThat(told).doesNotContain(Story.BROKEN);
     }
 
@@ -42,8 +41,7 @@ class RivalAdditionsTest {
                 scan at north-s1
                 """);
 
-        assumeFalse(told.contains("table-not-found"), "expected to fail: it shuts both out, and its catalog is empty");
-        assertThat(told).doesNotContain(Story.BROKEN);
+        assertThat(told).doesNotContain("table-not-found", Story.BROKEN);
     }
 
     @Test
@@ -60,9 +58,17 @@ class RivalAdditionsTest {
                 sites at east-s1
                 """);
 
-        assumeFalse(
-                told.endsWith("this site is retired\n"), "expected to fail: east takes the word of west's new site");
-        assertThat(told).doesNotContain(Story.BROKEN);
+        assertThat(told).endsWith("sites at east-s1\n  east\n").doesNotContain(Story.BROKEN);
+    }
+
+    @Test
+    void nodesThatAreConfiguredForNeitherSideJoinNeither() {
+        String told = tell("""
+                add-site north unprepared at west-s1
+                add-site north unprepared at east-s1
+                """);
+
+        assertThat(told).contains("west-s1\n  refused: invalid-site").endsWith("east-s1\n  refused: invalid-site\n");
     }
 
     @Test

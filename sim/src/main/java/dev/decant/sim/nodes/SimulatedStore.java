@@ -3,6 +3,7 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
+import java.util.TreeSet;
 import dev.decant.mover.config.Placement;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.StorePorts;
@@ -84,6 +85,7 @@ public final class SimulatedStore extends Backend {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Set<Storage> storages = new LinkedHashSet<>();
     private final Set<String> fenced = new HashSet<>();
+    private final Set<Charter.Fence> fences = new LinkedHashSet<>();
     private final Function<Machine, EventListener> events;
     private long aheadMicros;
     private final Releases releases;
@@ -91,6 +93,9 @@ public final class SimulatedStore extends Backend {
 
     /** The last site, if the cluster is founded without it. */
     private int latecomer = -1;
+
+    /** What the configuration of its nodes names as retired. */
+    private final Set<String> retiredForLatecomer = new TreeSet<>();
 
     private boolean hasLatecomerJoined;
 
@@ -141,6 +146,24 @@ public final class SimulatedStore extends Backend {
                         .boxed()
                         .flatMap(it -> visible(it, MetadataPartition.everywhere("fences")).stream())
                         .noneMatch(line -> line.key().equals("+" + sites.get(site)));
+    }
+
+    /** As the runbook has it, the new site's nodes get files that name the sites which the asker has retired, unless the other side's have come first. */
+    public void prepareLatecomerFor(int asker) {
+        String side = sites.get(asker);
+        List<String> retired = fences.stream()
+                .filter(it -> !it.sites().contains(side))
+                .flatMap(it -> it.sites().stream())
+                .filter(it -> sites.indexOf(it) != latecomer)
+                .toList();
+        if (isInNoCharter(latecomer) && !retiredForLatecomer.contains(side) && retiredForLatecomer.addAll(retired)) {
+            for (SimulatedNode node : nodes) {
+                if (node.site() == latecomer && !node.machine().isCrashed()) {
+                    node.kill();
+                    node.restart();
+                }
+            }
+        }
     }
 
     public void latecomerJoins() {
@@ -369,6 +392,7 @@ public final class SimulatedStore extends Backend {
     /** A fence counts from when any disk has it. Says whether this one was news. */
     boolean fenceSeen(Charter.Fence fence) {
         guests.note(fence);
+        fences.add(fence);
         return fenced.addAll(fence.sites());
     }
 
@@ -433,7 +457,11 @@ public final class SimulatedStore extends Backend {
     }
 
     StoreAccess accessOf(NodeRef node) {
-        return access(node.site(), sites, shape.lease(), releases.of(node.name()));
+        StoreAccess usual = access(node.site(), sites, shape.lease(), releases.of(node.name()));
+        return sites.indexOf(node.site()) != latecomer
+                ? usual
+                : new StoreAccess(
+                        node.site(), usual.seeds(), 0, usual.lease(), List.copyOf(retiredForLatecomer), usual.release());
     }
 
     private StoreClient client(Machine machine, Network endpoint, EventListener listener) {

@@ -40,6 +40,7 @@ final class SiteAdditions {
             var server = world.random()
                     .pick(deployment.serversOf(
                             world.random().nextInt(world.sites().size() - 1)));
+            world.nodes().prepareLatecomerFor(server.site());
             List<NodeRef> given = rivals == 1 ? nodes : List.of();
             Async.whenEnded(server.ask(role -> role.siteCommands().add(site, given, false)), (added, failure) -> {
                 // A call without nodes also succeeds if it has found none, and the site is then only expected.

@@ -197,14 +197,18 @@ final class Requests {
                         .remove(role.nodes(), words.word(1), words.has("accept-loss"))
                         .thenCompose(role.nodes()::order));
             case "remove-placement" -> ok(role.plans().remove(words.word(1)));
-            case "add-site" ->
-                ok(role.siteCommands()
+            case "add-site" -> {
+                if (!words.has("unprepared")) {
+                    stage.world().nodes().prepareLatecomerFor(stage.servers(words).get(0).site());
+                }
+                yield ok(role.siteCommands()
                         .add(
                                 words.word(1),
                                 words.has("unlisted")
                                         ? List.of()
                                         : stage.world().nodes().refsIn(words.word(1)),
                                 false));
+            }
             case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
             case "drop" -> ok(role.tables().delete(tableIn(words), retain, words.option("key"), BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);

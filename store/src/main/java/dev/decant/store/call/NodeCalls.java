@@ -79,6 +79,7 @@ public final class NodeCalls {
 
     /**
      * @param isSure whether it has read the fences from its site's catalog in this run, so that its charter is no old one
+     * @param retired the sites that its configuration names so
      */
     public record Greeting(
             @Tag(1) NodeRef node,
@@ -86,7 +87,8 @@ public final class NodeCalls {
             @Tag(3) boolean isSure,
             @Tag(4) Start start,
             @Tag(64) String release,
-            @Tag(65) int knownLevel) {}
+            @Tag(65) int knownLevel,
+            @Tag(66) List<String> retired) {}
 
     /** @param id random, and drawn anew at each start of a node */
     public record Start(@Tag(1) long id) {}

@@ -281,8 +281,27 @@ public record SiteAdder(StoreClient store) {
                             .isPresent()) {
                         throw refusal("node " + node.name() + " belongs to sites that have retired " + own);
                     }
+                    requireOurSide(node, greeting.retired());
                     return greeting;
                 });
+    }
+
+    /**
+     * Two sides that have retired each other are two clusters with one id, and neither can know of the other's call. So a new node's
+     * configuration decides: it must name every site that this side has retired, and not this site. No list suits both sides.
+     */
+    private void requireOurSide(NodeRef node, List<String> configured) {
+        String own = store.access().site();
+        if (configured.contains(own)) {
+            throw refusal("node %s is configured for sites that have retired %s".formatted(node.name(), own));
+        }
+        List<String> retired = charter().sites().stream()
+                .filter(it -> charter().isFenced(it, own))
+                .toList();
+        if (!configured.containsAll(retired)) {
+            throw refusal("node %s does not know of the retirement: put `retired: %s` in the topology, render, and restart the new site's nodes with their new files"
+                    .formatted(node.name(), retired));
+        }
     }
 
     private static String ringOf(Group group) {

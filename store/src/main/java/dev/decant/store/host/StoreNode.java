@@ -107,7 +107,8 @@ public final class StoreNode implements Network.Service {
                         lease.isSure(),
                         start,
                         access.release().name(),
-                        access.release().level())));
+                        access.release().level(),
+                        access.retired())));
         own.on(NodeCalls.WITNESSED, (site, greeted) -> {
             hasSeenFounding |= greeted.equals(start);
             return CompletableFuture.completedFuture(Call.NOTHING);
