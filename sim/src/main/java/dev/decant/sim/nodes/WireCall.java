@@ -55,6 +55,10 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
 
     /** Its kind, and for a write to the catalog also such names as {@code write:fences}. */
     public Stream<String> names() {
+        // It is followed by a catch-up, which would bring the rows of a stream that a story has stopped.
+        if (kind.name().equals("await-foretold")) {
+            return Stream.of(kind.name(), "pull");
+        }
         boolean isOfCatalog = kind.equals(ReplicaCalls.WRITE)
                 && head.replica().filter(it -> Group.isCatalog(it.group())).isPresent();
         List<Row> lines = isOfCatalog ? ((ReplicaCalls.Write) body()).rows() : List.of();
