@@ -261,7 +261,9 @@ public final class LocalCluster implements AutoCloseable {
         // A command that failed half way can be given again.
         ClusterFile.update(
                 folder.clusterFile(),
-                file -> file.sites().contains(site) ? file : new AddedSite(folder, site, model.site(), retired).addTo(file));
+                file -> file.sites().contains(site)
+                        ? file
+                        : new AddedSite(folder, site, model.site(), retired).addTo(file));
         processes().stream()
                 .filter(it -> it.site().equals(site) && it.pid() == 0)
                 .forEach(it -> start(it.name()));

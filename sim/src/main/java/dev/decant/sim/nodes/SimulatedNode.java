@@ -1,12 +1,12 @@
 package dev.decant.sim.nodes;
 
-import java.util.function.Consumer;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.machine.Trace;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.host.StoreNode;
 import dev.decant.store.port.NodePorts;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One storage machine, with the real {@link StoreNode} on it. It is named like {@code east-hot1}. */

@@ -3,7 +3,6 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
-import java.util.TreeSet;
 import dev.decant.mover.config.Placement;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.StorePorts;
@@ -44,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -461,7 +461,12 @@ public final class SimulatedStore extends Backend {
         return sites.indexOf(node.site()) != latecomer
                 ? usual
                 : new StoreAccess(
-                        node.site(), usual.seeds(), 0, usual.lease(), List.copyOf(retiredForLatecomer), usual.release());
+                        node.site(),
+                        usual.seeds(),
+                        0,
+                        usual.lease(),
+                        List.copyOf(retiredForLatecomer),
+                        usual.release());
     }
 
     private StoreClient client(Machine machine, Network endpoint, EventListener listener) {

@@ -5,10 +5,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
-import dev.decant.sim.machine.Machine;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.MetadataStore;
+import dev.decant.sim.machine.Machine;
 import dev.decant.sim.nodes.CatalogLoss;
 import dev.decant.sim.nodes.Drive;
 import dev.decant.sim.nodes.Folder;

@@ -199,7 +199,9 @@ final class Requests {
             case "remove-placement" -> ok(role.plans().remove(words.word(1)));
             case "add-site" -> {
                 if (!words.has("unprepared")) {
-                    stage.world().nodes().prepareLatecomerFor(stage.servers(words).get(0).site());
+                    stage.world()
+                            .nodes()
+                            .prepareLatecomerFor(stage.servers(words).get(0).site());
                 }
                 yield ok(role.siteCommands()
                         .add(

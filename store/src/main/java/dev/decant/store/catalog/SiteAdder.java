@@ -299,8 +299,9 @@ public record SiteAdder(StoreClient store) {
                 .filter(it -> charter().isFenced(it, own))
                 .toList();
         if (!configured.containsAll(retired)) {
-            throw refusal("node %s does not know of the retirement: put `retired: %s` in the topology, render, and restart the new site's nodes with their new files"
-                    .formatted(node.name(), retired));
+            throw refusal(
+                    "node %s does not know of the retirement: put `retired: %s` in the topology, render, and restart the new site's nodes with their new files"
+                            .formatted(node.name(), retired));
         }
     }
 

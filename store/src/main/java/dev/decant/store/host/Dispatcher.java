@@ -71,7 +71,7 @@ record Dispatcher(
                     new AnswerHead(
                             "",
                             // The work may have been done before the replica had caught up.
-Optional.of(before.unsure() ? voice.asUnsure() : voice),
+                            Optional.of(before.unsure() ? voice.asUnsure() : voice),
                             Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0,
                             0,
                             charters.floorFor(head.site())),

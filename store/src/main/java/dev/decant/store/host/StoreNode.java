@@ -95,8 +95,10 @@ public final class StoreNode implements Network.Service {
                 lease::renew);
         NodeCalls.Start start = new NodeCalls.Start(ports.loop().random().nextLong());
         Handlers own = new Handlers();
-        ClockWatch clock = new ClockWatch(limits, ports.loop().wallMicros(), () -> replicas().forEach(LocalReplica::doubt));
-        this.dispatcher = new Dispatcher(self, store.charters(), access.lease(), clock, own, this::find, ports.events());
+        ClockWatch clock = new ClockWatch(
+                limits, ports.loop().wallMicros(), () -> replicas().forEach(LocalReplica::doubt));
+        this.dispatcher =
+                new Dispatcher(self, store.charters(), access.lease(), clock, own, this::find, ports.events());
         own.on(
                 NodeCalls.GREET,
                 (site, nothing) -> CompletableFuture.completedFuture(new NodeCalls.Greeting(

@@ -1,6 +1,5 @@
 package dev.decant.store.quorum;
 
-import java.util.Comparator;
 import dev.decant.protocol.level.ClusterLevel;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
@@ -16,6 +15,7 @@ import dev.decant.store.port.StoreLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,8 +33,11 @@ public final class Quorums {
 
     /** Pairs with fewer unsure replicas come first, and then those without the clock that is furthest behind. */
     private static final Comparator<List<? extends Answer<?>>> LEAST_DOUBTFUL =
-            Comparator.<List<? extends Answer<?>>>comparingLong(pair -> pair.stream().filter(it -> it.voice().unsure()).count())
-                    .thenComparingLong(pair -> -Math.min(pair.get(0).voice().clockMicros(), pair.get(1).voice().clockMicros()));
+            Comparator.<List<? extends Answer<?>>>comparingLong(pair ->
+                            pair.stream().filter(it -> it.voice().unsure()).count())
+                    .thenComparingLong(pair -> -Math.min(
+                            pair.get(0).voice().clockMicros(),
+                            pair.get(1).voice().clockMicros()));
 
     private interface Asker<A> {
         CompletableFuture<Answer<A>> ask(Holder holder, int turn, boolean evenIfUnfilled);
@@ -464,7 +467,10 @@ public final class Quorums {
                             && !answer.voice().seemsResumedBeside(earlier.voice())) {
                         // The next reads then begin with these two.
                         for (Answer<A> passed : doubtful) {
-if (!passed.from().equals(earlier.from())) { slow.passOver(passed.from()); } }
+                            if (!passed.from().equals(earlier.from())) {
+                                slow.passOver(passed.from());
+                            }
+                        }
                         complete(pair);
                         return;
                     }

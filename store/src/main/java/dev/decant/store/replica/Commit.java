@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import java.util.stream.Stream;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,7 +237,8 @@ final class Commit {
                 own,
                 terms.known(),
                 log,
-                Optional.of(terms.signs().map(signs::and).orElse(signs)), terms.foretold());
+                Optional.of(terms.signs().map(signs::and).orElse(signs)),
+                terms.foretold());
         learn(self.seat(), own);
     }
 

@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import java.util.OptionalLong;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -10,6 +9,7 @@ import dev.decant.store.format.LogVector;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 

@@ -12,7 +12,8 @@ import java.util.List;
  * @param seat of the replica that stores them
  * @param vector how far the sender's logs had come when it read them
  */
-record Foretold(@Tag(1) String site, @Tag(2) int seat, @Tag(3) LogVector vector) {
+record Foretold(
+        @Tag(1) String site, @Tag(2) int seat, @Tag(3) LogVector vector) {
     /** One notice for each site and seat. What the keeper's own vector covers is left out, as that vector tells of it. */
     static List<Foretold> merge(List<Foretold> notices, LogVector own) {
         List<Foretold> merged = new ArrayList<>();

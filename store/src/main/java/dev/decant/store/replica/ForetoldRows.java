@@ -36,7 +36,9 @@ final class ForetoldRows {
 
     void serve(Handlers handlers) {
         handlers.on(PeerCalls.FORETELL, (site, request) -> {
-            if (core.isFar(site) || request.notice().seat() < 0 || request.notice().seat() >= Group.FULL_SEATS) {
+            if (core.isFar(site)
+                    || request.notice().seat() < 0
+                    || request.notice().seat() >= Group.FULL_SEATS) {
                 throw new Unavailable("only a neighbour can foretell rows");
             }
             List<Foretold> notice = List.of(request.notice());

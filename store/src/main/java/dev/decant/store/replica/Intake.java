@@ -1,7 +1,5 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.format.LogVector;
-import java.util.function.Supplier;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Key;
@@ -9,6 +7,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.replica.PeerCalls.Changes;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Stores what one run of another replica has told of, and fetches the rows of the bare entries that this one lacks. */

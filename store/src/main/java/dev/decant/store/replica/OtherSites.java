@@ -1,12 +1,12 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.format.LogVector;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Voice;
 import dev.decant.store.replica.PeerCalls.Position;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.format.LogVector;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.store.call.Handlers;
+import dev.decant.store.format.LogVector;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardRecord;
 import dev.decant.store.format.ShardState;
@@ -28,10 +28,14 @@ final class PeerAnswers {
     void serve(Handlers handlers) {
         handlers.on(
                 PeerCalls.PING,
-                (site, nothing) -> CompletableFuture.completedFuture(
-                        new PeerCalls.Position(core.state().vector(), core.state().terms().foretold().stream().filter(it -> it.site().equals(site)).toList())));
+                (site, nothing) -> CompletableFuture.completedFuture(new PeerCalls.Position(
+                        core.state().vector(),
+                        core.state().terms().foretold().stream()
+                                .filter(it -> it.site().equals(site))
+                                .toList())));
         handlers.on(PeerCalls.FETCH, (site, fetch) -> {
-            boolean withVector = core.isFar(site) && core.context().quorums().level().hasReached(FormatLevel.V4);
+            boolean withVector =
+                    core.isFar(site) && core.context().quorums().level().hasReached(FormatLevel.V4);
             return core.read(snapshot -> fetch(snapshot, fetch, withVector)).thenApply(fetched -> {
                 core.requireMayTellSeals(site, !fetched.seals().isEmpty());
                 return fetched;

@@ -1,14 +1,14 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.replica.PeerCalls.Position;
-import dev.decant.store.format.Holder;
-import dev.decant.store.call.Answer;
-import java.util.List;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
 import dev.decant.store.call.Call;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
+import dev.decant.store.replica.PeerCalls.Position;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +68,8 @@ final class Reassurance {
                 .filter(seat -> seat != core.self().seat())
                 .filter(seat -> {
                     Answer<Position> goal = goals.get(seat);
-                    return goal == null || !core.state().vector().covers(goal.body().vector());
+                    return goal == null
+                            || !core.state().vector().covers(goal.body().vector());
                 })
                 .boxed()
                 .toList();
@@ -81,6 +82,8 @@ final class Reassurance {
         return Async.bestEffort(core.peers()
                 .call(neighbour, PeerCalls.PING, Call.NOTHING, core.limits().callTimeout())
                 .thenAccept(answer -> asked.merge(
-                        seat, answer, (first, later) -> first.voice().run() == later.voice().run() ? first : later)));
+                        seat,
+                        answer,
+                        (first, later) -> first.voice().run() == later.voice().run() ? first : later)));
     }
 }

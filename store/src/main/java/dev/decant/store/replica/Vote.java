@@ -104,7 +104,7 @@ final class Vote {
                 Optional.ofNullable(replaced.get(announce.seat()))
                         .filter(it -> lastKnown.get(announce.seat()).equals(announce.term())),
                 core.state().terms().signs().filter(it -> !isVoting()),
- core.state().terms().foretold());
+                core.state().terms().foretold());
     }
 
     /** Done once the replica has a term in which it may answer. */
