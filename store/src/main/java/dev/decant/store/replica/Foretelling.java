@@ -45,6 +45,8 @@ final class Foretelling {
                 || !core.context().quorums().level().hasReached(FormatLevel.V4)) {
             return store.get();
         }
+        // The rows would be refused, and the notice could take the last byte of a neighbour that is as full.
+        core.queue().requireRoom();
         Foretold notice = new Foretold(
                 site, core.self().seat(), senderHad.beyond(core.state().vector()));
         CompletableFuture<Void> stored =

@@ -194,7 +194,7 @@ final class Intake {
             List<Changes> sent, LogVector senderHad, boolean mayWait, Supplier<CompletableFuture<Void>> store) {
         return sent.stream().allMatch(it -> it.rows().isEmpty())
                 ? store.get()
-                : core.foretelling().before(core, sender.from().site(), senderHad, mayWait, store);
+                : Async.call(() -> core.foretelling().before(core, sender.from().site(), senderHad, mayWait, store));
     }
 
     CompletableFuture<Void> store(List<Changes> changes, List<Shard> seals) {
