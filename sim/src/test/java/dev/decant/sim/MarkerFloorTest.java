@@ -48,7 +48,7 @@ class MarkerFloorTest {
         ask(role -> role.tables().create("t", "hot", 1, Optional.empty(), "test"));
         world.runFor(AGE);
         deleted = ask(role -> role.documents().put(TABLE, OLD, DOCUMENT));
-        ask(role -> role.documents().restore(TABLE, KEPT, deleted, DOCUMENT));
+        ask(role -> role.documents().restores().restore(TABLE, KEPT, deleted, DOCUMENT));
         ask(role -> role.documents().delete(TABLE, OLD));
         world.runFor(AGE.multipliedBy(2));
         ask(role -> role.documents().delete(TABLE, YOUNG));
@@ -151,11 +151,11 @@ class MarkerFloorTest {
         move(1, Optional.of(AGE));
         Version greater = new Version(deleted.micros() + 1, 1);
 
-        assertThatThrownBy(() -> ask(role -> role.documents().restore(TABLE, OLD, deleted, DOCUMENT)))
+        assertThatThrownBy(() -> ask(role -> role.documents().restores().restore(TABLE, OLD, deleted, DOCUMENT)))
                 .hasCauseInstanceOf(RequestRefused.class)
                 .hasMessageContaining("has collected");
         for (Version version : List.of(deleted, greater)) {
-            ask(role -> role.documents().restore(TABLE, KEPT, version, DOCUMENT));
+            ask(role -> role.documents().restores().restore(TABLE, KEPT, version, DOCUMENT));
             assertThat(ask(role -> role.documents().get(TABLE, KEPT)).map(Row::version))
                     .contains(version);
         }
@@ -167,7 +167,7 @@ class MarkerFloorTest {
         long ahead = deleted.micros() + Duration.ofMinutes(2).toNanos() / 1000;
         ask(role -> role.documents().reserve(TABLE, OLD, ahead));
 
-        assertThatThrownBy(() -> ask(role -> role.documents().restore(TABLE, OLD, deleted, DOCUMENT)))
+        assertThatThrownBy(() -> ask(role -> role.documents().restores().restore(TABLE, OLD, deleted, DOCUMENT)))
                 .hasMessageContaining("has collected");
         assertThat(ask(role -> role.documents().get(TABLE, OLD)).map(Row::version))
                 .isEmpty();

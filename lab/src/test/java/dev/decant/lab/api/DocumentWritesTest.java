@@ -440,7 +440,7 @@ class DocumentWritesTest {
         int undone = 0;
         for (int keys = 0; keys < 20; keys++) {
             Key key = Key.of("k" + keys);
-            world.await(two.documents().restore(TABLE, key, new Version(FLOOR, 1), DOCUMENT));
+            world.await(two.documents().restores().restore(TABLE, key, new Version(FLOOR, 1), DOCUMENT));
             Version later = writeAfterATryThatIsHeldUp(two, key);
             undone += versionOf(key).equals(later) ? 0 : 1;
         }
@@ -452,7 +452,7 @@ class DocumentWritesTest {
     void norDoesOneThatIsGivenUpWhileItsClaimIsHeldUp() {
         for (int keys = 0; keys < 20; keys++) {
             Key key = Key.of("k" + keys);
-            world.await(two.documents().restore(TABLE, key, new Version(FLOOR, 1), DOCUMENT));
+            world.await(two.documents().restores().restore(TABLE, key, new Version(FLOOR, 1), DOCUMENT));
             world.backend()
                     .setFaultInjector(call -> Optional.of(CallOutcome.PARKED)
                             .filter(parked -> call.payload().stream().anyMatch(Row.class::isInstance)));
@@ -626,8 +626,8 @@ class DocumentWritesTest {
 
         // Neither is stored before both have read the key, or the second would be refused.
         holdUpRows();
-        CompletableFuture<List<Version>> both =
-                Async.map(textsOfOneChecksum(version), text -> two.documents().restore(TABLE, KEY, version, text));
+        CompletableFuture<List<Version>> both = Async.map(
+                textsOfOneChecksum(version), text -> two.documents().restores().restore(TABLE, KEY, version, text));
         world.runFor(Duration.ofSeconds(1));
         world.backend().releaseParked();
         world.await(both);
@@ -637,12 +637,12 @@ class DocumentWritesTest {
 
     @Test
     void aRepeatedRestoreLeavesItsRowAsItIs() {
-        world.await(two.documents().restore(TABLE, KEY, new Version(1, 1), DOCUMENT));
+        world.await(two.documents().restores().restore(TABLE, KEY, new Version(1, 1), DOCUMENT));
         Row first = world.await(two.documents().get(TABLE, KEY)).orElseThrow();
         assertThat(first.document()).isEqualTo(ByteBuffer.wrap(DOCUMENT));
 
         for (int repeats = 0; repeats < 20; repeats++) {
-            world.await(one.documents().restore(TABLE, KEY, new Version(1, 1), DOCUMENT));
+            world.await(one.documents().restores().restore(TABLE, KEY, new Version(1, 1), DOCUMENT));
         }
 
         assertThat(world.await(two.documents().get(TABLE, KEY))).contains(first);

@@ -62,10 +62,11 @@ record RestoreRequest(DocumentVersion version, byte[] document, SavedCell cell) 
 
     CompletableFuture<String> store(DocumentWrites writes, TableRef table, Key key) {
         return (isPlain()
-                        ? writes.documents().restore(table, key, version.root(), document)
+                        ? writes.documents().restores().restore(table, key, version.root(), document)
                         : writes.counts()
                                 .now()
                                 .thenCompose(now -> writes.documents()
+                                        .restores()
                                         .restore(
                                                 table,
                                                 key,

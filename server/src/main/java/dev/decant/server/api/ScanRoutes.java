@@ -133,8 +133,8 @@ public final class ScanRoutes implements RouteGroup {
 
         call.require(Role.OPERATOR);
         return primaryOnly
-                ? documents.scanDeletedPrimary(at.table(), at.span(), limit)
-                : documents.scanDeleted(at.table(), at.span(), limit);
+                ? documents.leaseless().scanDeletedPrimary(at.table(), at.span(), limit)
+                : documents.leaseless().scanDeleted(at.table(), at.span(), limit);
     }
 
     private static HashRange segmentOf(ApiCall call) {

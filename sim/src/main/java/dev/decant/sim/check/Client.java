@@ -164,7 +164,7 @@ public final class Client {
             SimulatedProcess<ServerRole> server, TableRef table, KeySpan range, int limit) {
         History history = invariantChecker.history(table.name());
         History.Start start = history.start(server.site());
-        return server.ask(role -> role.documents().scanDeleted(table, range, limit))
+        return server.ask(role -> role.documents().leaseless().scanDeleted(table, range, limit))
                 .thenApply(scanned -> {
                     int incarnation = table.incarnation()
                             .orElse(scanned.table().incarnation().orElseThrow());
@@ -185,7 +185,7 @@ public final class Client {
 
     /** It promises nothing, so nothing is checked. */
     public CompletableFuture<List<Row>> exportPrimary(SimulatedProcess<ServerRole> server, TableRef table) {
-        return allPages(range -> server.ask(role -> role.documents().scanDeletedPrimary(table, range, 2))
+        return allPages(range -> server.ask(role -> role.documents().leaseless().scanDeletedPrimary(table, range, 2))
                 .thenApply(Documents.Scanned::page));
     }
 

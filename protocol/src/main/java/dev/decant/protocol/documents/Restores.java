@@ -1,0 +1,70 @@
+package dev.decant.protocol.documents;
+
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.row.DocumentVersion;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
+import dev.decant.protocol.row.Version;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Puts a backup's rows into a table. Unlike a client's write, each brings its own version. */
+public final class Restores {
+    /** Leaves a key room for any number of later writes. Only a table that was made for greater versions takes them. */
+    private static final long GREATEST_RESTORED_MICROS = Version.GREATEST_MICROS / 4;
+
+    private final ProtocolLoop loop;
+    private final LeaseGuard guard;
+    private final Documents documents;
+
+    Restores(ProtocolLoop loop, LeaseGuard guard, Documents documents) {
+        this.loop = loop;
+        this.guard = guard;
+        this.documents = documents;
+    }
+
+    /** Stores a document from a backup, with the version that it had. Like any copy of a row, it yields to a greater one. */
+    public CompletableFuture<Version> restore(TableRef table, Key key, Version version, byte[] document) {
+        long salt = loop.random().nextLong();
+        return restore(table, key, placed -> Row.restored(placed, version, document, salt));
+    }
+
+    /** The same for any row, which is made for the key with the hash that it has in the table. */
+    public CompletableFuture<Version> restore(TableRef table, Key key, Function<Key, Row> rowOf) {
+        record Checked(TableRef table, Row row) {}
+        return guard.run(
+                        table,
+                        view -> checkRestore(view, rowOf.apply(view.key(key)))
+                                .thenApply(it -> new Checked(TableRef.of(table.name(), view.incarnation()), it)))
+                .thenCompose(checked -> documents.store(checked.table(), view -> checked.row(), () -> true, true));
+    }
+
+    /** Gives the row to store: for a repeat the one that is there, so that another salt does not make it seem changed. */
+    private CompletableFuture<Row> checkRestore(TableView view, Row row) {
+        if (row.micros() > Math.max(GREATEST_RESTORED_MICROS, view.versionFloor())) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID, "invalid-version", "so great a version needs a table with that floor");
+        }
+        LiveSet live = documents.serving(view);
+        DocumentVersion version = row.shownVersion();
+        return live.newest(row.key()).thenApply(newest -> {
+            Row same = newest.filter(it -> it.version().equals(row.version())
+                            && it.isIntact()
+                            && it.shownVersion().turn().equals(version.turn()))
+                    .orElse(row);
+            if (same.isDeletion()
+                    || !Arrays.equals(same.baseText(), row.baseText())
+                    || (same.shownVersion().equals(version) && !same.document().equals(row.document()))) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT,
+                        "version-taken",
+                        "the key has this version with another text; to change the text, put it");
+            }
+            return row.isAmended() ? row : same;
+        });
+    }
+}
