@@ -25,15 +25,16 @@ final class Evidence {
     private static final Predicate<String> WARNING =
             Pattern.compile("\"level\":\"warn\"").asPredicate();
 
+    /** What follows is in the verdict already, or is the advice with which Maven ends every failure. */
+    private static final Predicate<String> MAVEN_SUMS_UP = Pattern.compile("^\\[INFO] (Results:|Reactor Summary)").asPredicate();
+
     private Evidence() {}
 
     /** Leaves out what the verdict says already. */
     static String of(Verdict verdict, List<String> output, Path folder) {
         List<String> lines = new ArrayList<>();
-        // Maven ends every failure with the same advice.
-        int mavensResults = output.lastIndexOf("[INFO] Results:");
-        List<String> said = (mavensResults < 0 ? output : output.subList(0, mavensResults))
-                .stream()
+        List<String> said = output.stream()
+                .takeWhile(MAVEN_SUMS_UP.negate())
                         .filter(line -> !line.isBlank() && !line.startsWith("\tat "))
                         .filter(line -> !verdict.why().contains(line))
                         .toList();

@@ -11,6 +11,9 @@ import java.util.List;
 final class LintJob {
     static final String NAME = "lint/all";
 
+    /** Every build has these, from {@code os/}. */
+    private static final String ALLOWED_WARNING = "is internal proprietary API";
+
     private static final String COPY_AND_COMPILE = """
             set -eo pipefail
             tar -c --exclude=target --exclude=.git .mvn pom.xml */pom.xml */src | tar -x -C "$TMPDIR"
@@ -43,6 +46,8 @@ final class LintJob {
         }
         List<String> complaints = output.stream()
                 .filter(line -> line.startsWith("[WARNING]") || line.startsWith("[ERROR]"))
+                .filter(line -> !line.contains(ALLOWED_WARNING))
+                .takeWhile(line -> !line.equals("[ERROR] -> [Help 1]"))
                 .toList();
         return complaints.isEmpty()
                 ? Verdict.missing(exitCode, output)
