@@ -39,7 +39,9 @@
     <tests.excludedTags>slow</tests.excludedTags>
     <!-- Most tests end before the optimising compiler could pay for itself. -->
     <tests.compiler>-XX:TieredStopAtLevel=1</tests.compiler>
-    <tests.longRunning/>
+    <!-- The others get it as servers do, without the deep inlining that takes most of its time. Journal 4040. -->
+    <tests.inlining>-XX:MaxInlineLevel=9 -XX:FreqInlineSize=80 -XX:InlineSmallCode=600</tests.inlining>
+    <tests.longRunning>${tests.inlining}</tests.longRunning>
     <argLine>${tests.compiler}</argLine>
 
     <archunit.version>1.4.2</archunit.version>

@@ -13,8 +13,8 @@
   <description>The deterministic simulator.</description>
 
   <properties>
-    <!-- These tests run for long enough to want the full compiler, but not its deep inlining. Journal 4040. -->
-    <tests.longRunning>-XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:MaxInlineLevel=9 -XX:FreqInlineSize=80 -XX:InlineSmallCode=600</tests.longRunning>
+    <!-- These tests run for long enough to want the full compiler, and allocate enough to want huge pages. Journal 4040. -->
+    <tests.longRunning>-XX:+UseParallelGC -XX:+UseTransparentHugePages ${tests.inlining}</tests.longRunning>
     <tests.compiler>${tests.longRunning}</tests.compiler>
     <!-- End a chain in Answers.detach, Async.detach or Async.whenEnded. -->
     <ignoredFutures>ERROR</ignoredFutures>

@@ -26,7 +26,8 @@ final class Evidence {
             Pattern.compile("\"level\":\"warn\"").asPredicate();
 
     /** What follows is in the verdict already, or is the advice with which Maven ends every failure. */
-    private static final Predicate<String> MAVEN_SUMS_UP = Pattern.compile("^\\[INFO] (Results:|Reactor Summary)").asPredicate();
+    private static final Predicate<String> MAVEN_SUMS_UP =
+            Pattern.compile("^\\[INFO] (Results:|Reactor Summary)").asPredicate();
 
     private Evidence() {}
 
@@ -35,9 +36,9 @@ final class Evidence {
         List<String> lines = new ArrayList<>();
         List<String> said = output.stream()
                 .takeWhile(MAVEN_SUMS_UP.negate())
-                        .filter(line -> !line.isBlank() && !line.startsWith("\tat "))
-                        .filter(line -> !verdict.why().contains(line))
-                        .toList();
+                .filter(line -> !line.isBlank() && !line.startsWith("\tat "))
+                .filter(line -> !verdict.why().contains(line))
+                .toList();
         add(lines, "the end of its log:", said, LINES_OF_THE_JOB);
 
         // Each line of a process begins with its time, so sorting merges their logs.
