@@ -13,6 +13,7 @@ import java.util.TreeMap;
 /** {@code suite/costs.txt}, which says what each job takes. */
 record CostsFile(List<String> comments, Map<String, Cost> costs) {
 
+    /** A merge may leave a job two lines. Costs only guide the order of jobs, so that must not fail the run. */
     static CostsFile read(Path file) throws IOException {
         List<String> lines = Files.readAllLines(file);
         return new CostsFile(
@@ -20,7 +21,7 @@ record CostsFile(List<String> comments, Map<String, Cost> costs) {
                 lines.stream()
                         .filter(line -> !line.startsWith("#") && !line.isBlank())
                         .map(line -> List.of(line.strip().split("\\s+")))
-                        .collect(toMap(words -> words.get(5), Cost::parse)));
+                        .collect(toMap(words -> words.get(5), Cost::parse, (first, second) -> second)));
     }
 
     /**
