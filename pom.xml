@@ -43,6 +43,8 @@
     <tests.inlining>-XX:MaxInlineLevel=9 -XX:FreqInlineSize=80 -XX:InlineSmallCode=600</tests.inlining>
     <tests.longRunning>${tests.inlining}</tests.longRunning>
     <argLine>${tests.compiler}</argLine>
+    <!-- For the processes that tests start: see BufferLeaks. The unit tests of wire and server track every buffer. -->
+    <tests.findLeaks>simple</tests.findLeaks>
 
     <archunit.version>1.4.2</archunit.version>
     <jackson.version>2.21.9</jackson.version>
@@ -129,6 +131,12 @@
           <version>3.5.4</version>
           <configuration>
             <excludedGroups>${tests.excludedTags}</excludedGroups>
+            <environmentVariables>
+              <DECANT_FIND_LEAKS>${tests.findLeaks}</DECANT_FIND_LEAKS>
+            </environmentVariables>
+            <systemPropertyVariables>
+              <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>
@@ -172,6 +180,11 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.4</version>
+        <configuration>
+          <environmentVariables>
+            <DECANT_FIND_LEAKS>${tests.findLeaks}</DECANT_FIND_LEAKS>
+          </environmentVariables>
+        </configuration>
         <executions>
           <execution>
             <id>clusters</id>

@@ -55,6 +55,7 @@ final class Database {
     private final CompletableFuture<DiskFailure> failure = new CompletableFuture<>();
     private final HungReads reads = new HungReads();
     private final CompactionGate gate = new CompactionGate();
+    private final RecoveryVeto veto = new RecoveryVeto();
     private volatile boolean isClosed;
 
     Database(RocksEngine engine, Path folder, DiskProfile profile, boolean isNew) throws RocksDBException {
@@ -66,7 +67,7 @@ final class Database {
         hotOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.HOT));
         coldOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.COLD));
         // Only now, so that files which are built outside the database tell it nothing.
-        options.setListeners(List.of(gate));
+        options.setListeners(List.of(gate, veto));
         List<ColumnFamilyDescriptor> columns = new ArrayList<>();
         columns.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, engine.ownOptions()));
         columns.add(new ColumnFamilyDescriptor("rows".getBytes(UTF_8), engine.optionsOf(Column.ROWS, profile)));
@@ -279,5 +280,6 @@ final class Database {
         coldOptions.close();
         options.close();
         gate.close();
+        veto.close();
     }
 }

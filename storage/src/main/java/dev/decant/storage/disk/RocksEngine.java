@@ -3,7 +3,6 @@ package dev.decant.storage.disk;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.store.port.Disk.Column;
-import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
@@ -63,11 +62,17 @@ final class RocksEngine implements AutoCloseable {
      */
     private static final long COMPACTION_BYTES = 5 * FILE_BYTES / 2;
 
+    /** The most that RocksDB takes, which is 136 years. Journal 4022. */
+    private static final long LONGEST_DELAY_SECONDS = 0xffff_ffffL;
+
+    private static final int MOST_COMPACTIONS_OF_A_DATABASE = 3;
+
     private static final long REFILL_MICROS = 10_000;
 
     private final Cache cache;
     private final WriteBufferManager buffers;
     private final long bufferBytes;
+    private final int compactionThreads;
     private final BloomFilter filter = new BloomFilter(10);
 
     /** Zstd's usual level, 3, was the largest single cost of a move to a cold placement. Journal 1760. */
@@ -105,10 +110,11 @@ final class RocksEngine implements AutoCloseable {
         hot = columnOptions(CompressionType.LZ4_COMPRESSION, 8 << 10);
         cold = columnOptions(CompressionType.ZSTD_COMPRESSION, 64 << 10).setCompressionOptions(quickest);
         own = columnOptions(CompressionType.NO_COMPRESSION, 8 << 10).setMergeOperator(sum);
+        compactionThreads = Math.max(2, cores / 2);
         // Compaction is paced, and keeps the usual priority. With a lower one it starves on a full core, and so do the
         // writes and ingests that wait for it. Journal 2160.
         Env.getDefault()
-                .setBackgroundThreads(Math.max(2, cores / 2), Priority.LOW)
+                .setBackgroundThreads(compactionThreads, Priority.LOW)
                 .setBackgroundThreads(Math.max(2, cores / 4), Priority.HIGH);
     }
 
@@ -124,6 +130,7 @@ final class RocksEngine implements AutoCloseable {
                 .setAtomicFlush(true)
                 .setMaxTotalWalSize(4 * bufferBytes)
                 // RocksDB's own recovery from errors has had bugs. The replica opens the database again instead.
+                // This does not cover a full disk: see RecoveryVeto.
                 .setMaxBgErrorResumeCount(0)
                 // Or whoever last used a file deletes it, and that may be the loop.
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -133,7 +140,8 @@ final class RocksEngine implements AutoCloseable {
                 .setBytesPerSync(1 << 20)
                 .setCompactionReadaheadSize(256 << 10)
                 .setMaxManifestFileSize(MANIFEST_BYTES)
-                .setMaxBackgroundJobs(4)
+                // One job is the flush. An opening would add threads to the shared pool until all the others have one.
+                .setMaxBackgroundJobs(1 + Math.min(compactionThreads, MOST_COMPACTIONS_OF_A_DATABASE))
                 .setMaxFileOpeningThreads(4)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
@@ -170,10 +178,8 @@ final class RocksEngine implements AutoCloseable {
 
     private ColumnFamilyOptions columnOptions(CompressionType compression, int blockBytes) {
         Properties unnamedInJava = new Properties();
-        // Or every ingested file is written again at once, only to set its sequence numbers to zero.
-        unnamedInJava.setProperty(
-                "bottommost_file_compaction_delay",
-                String.valueOf(Duration.ofDays(30).toSeconds()));
+        // After this delay RocksDB writes every ingested file again, only to set its sequence numbers to zero.
+        unnamedInJava.setProperty("bottommost_file_compaction_delay", String.valueOf(LONGEST_DELAY_SECONDS));
         return requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(unnamedInJava))
                 .setCompressionType(compression)
                 .setWriteBufferSize(bufferBytes)

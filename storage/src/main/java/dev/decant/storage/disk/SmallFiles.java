@@ -11,7 +11,7 @@ import org.rocksdb.SstFileMetaData;
 
 /**
  * Merges neighbouring small files of rows, once a database has many. Each ingest leaves one in the last level, where RocksDB
- * never touches it again, and the more files there are, the longer each later ingest stops all writers.
+ * leaves it alone until rows from above are merged into it, and the more files there are, the longer each later ingest stops all writers.
  */
 final class SmallFiles {
     static final int MANY = 1000;

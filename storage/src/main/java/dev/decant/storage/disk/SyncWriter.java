@@ -167,7 +167,7 @@ final class SyncWriter {
         Snapshot before = database.takeSnapshot();
         Uncounted ingest = begin(rocks);
         try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
-            options.setMoveFiles(true).setAllowBlockingFlush(false).setWriteGlobalSeqno(false);
+            options.setMoveFiles(true).setAllowBlockingFlush(false);
             rocks.ingestExternalFile(database.handle(Column.ROWS), files, options);
             tally = new Tally(tally.sum(), ManifestEnd.syncedIn(database.folder()), tally.sequence());
             proof.count(tally.lastIngest());

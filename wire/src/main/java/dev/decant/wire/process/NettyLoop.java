@@ -5,7 +5,6 @@ import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Bugs;
 import io.netty.channel.EventLoop;
 import io.netty.channel.nio.NioEventLoopGroup;
-import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.time.Clock;
@@ -23,8 +22,7 @@ import java.util.random.RandomGeneratorFactory;
 public final class NettyLoop implements ProtocolLoop, AutoCloseable {
 
     static {
-        // Its wrappers make every use of a buffer dearer, also of those that it does not sample.
-        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        BufferLeaks.trackAsTheEnvironmentSays();
     }
 
     private final NioEventLoopGroup group = new NioEventLoopGroup(1, new DefaultThreadFactory("loop", true));
