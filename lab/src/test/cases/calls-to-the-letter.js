@@ -75,7 +75,7 @@ const PARTS = {
   },
 
   async conditions() {
-    const t = await aTable();
+    const t = await aTable({home: 'any'});
     for (const how of [alone, inABatch]) {
       const key = how.name, put = (doc, more) => t.put(key, doc, more, east, how);
       await gets('412 condition-failed', 'If-Match on nothing', put({}, {ifMatch: '*'}));

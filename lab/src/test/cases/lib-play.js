@@ -50,7 +50,7 @@ async function agreedStates() {
 async function playAndCheck(faults) {
   const checkFeeds = run.has('feeds') && await openFeeds(run);
   if (run.has('some-sites')) await addPlacementsInSomeSites();
-  run.tables = await Promise.all(range(3).map(i => createTable(`${run.name}-${i}`, i === 2 && run.has('prefixes') && {keySeparator: '/'})));
+  run.tables = await Promise.all(range(3).map(i => createTable(`${run.name}-${i}`, {home: 'any', ...i === 2 && run.has('prefixes') && {keySeparator: '/'}})));
   const end = clock() + minutes * 60e3;
   const [lastChecks] = await Promise.all([
     Promise.all(WORKLOADS.filter(([call]) => run.has(call)).map(([, workload]) => workload(run))),

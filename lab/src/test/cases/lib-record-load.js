@@ -27,7 +27,7 @@ async function play({seconds, faults, moves = true, collects = 0.5, tables = 3, 
   // A key's first letter says how often it is used, and its second which site writes it: x for all.
   const owners = ['x', ...sites.keys()], pool = (heat, n) => owners.flatMap(owner => range(n).map(i => `${heat}${owner}-${i % 3}/${['', 'é', '\u{1F600}', '\uFF5E'][i % 4]}${i}`));
   const pools = [pool('h', 1), pool('w', 12), pool('c', 120)], keys = pools.flat(), names = range(tables).map(i => `${prefix}-${i}`), isOrdered = name => names.indexOf(name) % 2 === 0;
-  for (const name of names) await send(0, 'PUT', `/v1/tables/${name}`, {placement: placements[0], shards: 2, ...isOrdered(name) && {keySeparator: '/'}});
+  for (const name of names) await send(0, 'PUT', `/v1/tables/${name}`, {placement: placements[0], shards: 2, home: 'any', ...isOrdered(name) && {keySeparator: '/'}});
   for (const name of names) for (const site of sites.keys()) for (const _ of range(6)) await until(90, 'no table', async () => (await send(site, 'GET', `/v1/tables/${name}`)).json.primary);
   for (const site of sites.keys()) await until(60, 'no feed', async () => (await send(site, 'PUT', `/v1/feeds/${prefix}`, {tablePrefix: prefix})).status === 200);
 

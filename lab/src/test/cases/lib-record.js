@@ -128,7 +128,10 @@ async function eventually(rule, seconds, holds, evidence = () => {}) {
 }
 
 async function createTable(name, fields) {
-  const made = await insist(() => ask(sites()[0], 'PUT', `/v1/tables/${name}`, {placement: 'hot', shards: 4, ...fields}));
+  const create = more => insist(() => ask(sites()[0], 'PUT', `/v1/tables/${name}`, {placement: 'hot', shards: 4, ...fields, ...more}));
+  let made = await create();
+  // A server of 0.6.0 refuses the field. While one runs, no table has a home.
+  if (made.status === 400 && fields?.home === 'any') made = await create({home: undefined});
   if (made.status > 202) throw new Error(`${name} was refused: ${made.text}`);
   for (const server of Object.values(servers).flat()) await eventually('a table becomes usable', 120, async () => (await ask(server, 'GET', `/v1/tables/${name}`)).json.primary);
   return name;

@@ -19,7 +19,7 @@ const filesWith = (texts, nodes = sites().flatMap(nodesOf)) => spawnSync('grep',
 
 /** A table with documents that stay, and others that are to be deleted. It knows what each site must answer. */
 async function filled() {
-  const t = await aTable(), wanted = new Map(), doomed = range(100).map(secret), secrets = [...doomed];
+  const t = await aTable({home: 'any'}), wanted = new Map(), doomed = range(100).map(secret), secrets = [...doomed];
   async function batch(site, ops) {
     for (let results; ; await sleep(0.3)) if ((results = (await ask(site, 'POST', '/v1/batch?reserved=true', {ops: ops.map(op => ({...op, table: t.table}))})).json.results)?.every(isDefinite)) return results;
   }

@@ -219,6 +219,7 @@ paths:
                         reservation: {$ref: "#/components/schemas/Reservation"}
                         code: {$ref: "#/components/schemas/Code"}
                         detail: {type: string}
+                        home: {type: string, description: Only with `not-home`.}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -376,6 +377,7 @@ paths:
                 placement: {type: string}
                 shards: {$ref: "#/components/schemas/Shards"}
                 keySeparator: {type: string, minLength: 1, maxLength: 16, description: "Keys that are equal up to its first occurrence are kept together and in order, so that they can be listed by `prefix`. It never changes."}
+                home: {type: string, description: "The one site that decides its conditions, or `any`. By default it is the first of the placement's sites. A creation that races another with a different home may come to nothing."}
                 versionFloor: {$ref: "#/components/schemas/Version", description: "For a restore: every put and delete goes above this version. With it, a table that is there gets `409`, unless the same `Idempotency-Key` created it. Repeat the call until it shows a primary, and only then restore: it gets `409` if a racing creation came first."}
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -396,6 +398,24 @@ paths:
         "202":
           description: The deletion has begun.
           content: {application/json: {schema: {type: object, required: [name, retain], properties: {name: {type: string}, retain: {$ref: "#/components/schemas/Duration"}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/home:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    put:
+      tags: [Tables]
+      operationId: setTableHome
+      summary: Give a home to a table whose home is `any`
+      description: The table shows it once no other site decides its conditions, and that site has all that they decided. That needs every site. Of racing calls for different sites one wins. A table that has been given another home gets `409`.
+      x-role: operator
+      parameters:
+        - {name: id, in: query, description: "With it, no other table of that name is touched.", schema: {$ref: "#/components/schemas/TableId"}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [home], properties: {home: {type: string, description: An active site.}}}}}
+      responses:
+        "202": {$ref: "#/components/responses/Table"}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -1378,13 +1398,14 @@ components:
       properties: {id: {type: string}, placement: {type: string}, ring: {type: string}, shards: {$ref: "#/components/schemas/Shards"}}
     Table:
       type: object
-      required: [name, id, primary, storages, move]
+      required: [name, id, primary, storages, move, home]
       properties:
         name: {type: string}
         id: {$ref: "#/components/schemas/TableId"}
         primary: {oneOf: [{$ref: "#/components/schemas/Storage"}, {type: "null"}]}
         storages: {type: array, items: {$ref: "#/components/schemas/Storage"}, description: Those not yet purged.}
         move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}], description: The latest one.}
+        home: {type: string, description: "The one site that decides its conditions, or `any` if each decides for itself. A retired home is shown until its successor decides."}
         keySeparator: {type: [string, "null"], description: Null unless its keys are ordered.}
         bytes: {type: [integer, "null"], description: "With `sizes=true`: an estimate of one copy's size, or null if its nodes did not answer."}
         neverServed: {type: boolean, description: "Whether this site is sure to have acknowledged no write to it. A table that has no primary may have some, if the site has lost its catalog's disks."}
@@ -1623,6 +1644,7 @@ components:
         code: {$ref: "#/components/schemas/Code"}
         detail: {type: string, description: What to change.}
         problems: {type: array, items: {$ref: "#/components/schemas/LineProblem"}, description: Only with `bad-plan`.}
+        home: {type: string, description: "Only with `not-home`: the site that decides the table's conditions."}
     LineProblem: {type: object, properties: {line: {type: integer}, message: {type: string}}}
     Code:
       description: Stable. New ones may be added.
@@ -1649,7 +1671,9 @@ components:
         - {const: unknown-path, title: "404", description: There is no such call.}
         - {const: method-not-allowed, title: "405", description: The path takes other methods.}
         - {const: body-too-slow, title: "408", description: The body did not arrive within a minute.}
-        - {const: table-exists, title: "409", description: "It is there, with another shape or before a restore."}
+        - {const: table-exists, title: "409", description: "It is there, with another shape or home, or before a restore."}
+        - {const: not-home, title: "409", description: "Another site decides this table's conditions, and `home` names it."}
+        - {const: home-exists, title: "409", description: The table has been given another home.}
         - {const: version-taken, title: "409", description: A restore gave the key's present version with another text.}
         - {const: version-collected, title: "409", description: "A restore gave an absent key a version from a time whose deletions the table has collected."}
         - {const: reservation-overtaken, title: "412", description: "The key was written after a reservation of the batch, so this op would be out of order."}

@@ -1,6 +1,7 @@
 package dev.decant.client;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A call failed, in one of the two ways that a caller must tell apart. */
@@ -18,17 +19,20 @@ public abstract sealed class DecantException extends RuntimeException {
         private final int status;
         private final String code;
         private final transient List<PlanLineProblem> problems;
+        private final @Nullable String home;
 
-        Refused(int status, String code, String detail, List<PlanLineProblem> problems) {
+        Refused(int status, String code, String detail, List<PlanLineProblem> problems, @Nullable String home) {
             super(detail, null);
             this.status = status;
             this.code = code;
             this.problems = problems;
+            this.home = home;
         }
 
         /** Whether every try of a write with one reservation gets this refusal, so that no earlier try can have taken effect. */
         static boolean isRuling(@Nullable String code) {
             return "condition-failed".equals(code)
+                    || "not-home".equals(code)
                     || "reservation-overtaken".equals(code)
                     || "document-not-found".equals(code)
                     || "document-too-large".equals(code);
@@ -41,6 +45,11 @@ public abstract sealed class DecantException extends RuntimeException {
         /** The stable name of the reason, such as {@code table-not-found}. */
         public String code() {
             return code;
+        }
+
+        /** With the code {@code not-home}, the site to which the conditional write must go. */
+        public Optional<String> home() {
+            return Optional.ofNullable(home);
         }
 
         /** For a refused plan, what is wrong with which lines. */

@@ -180,6 +180,7 @@ public record Op(
      * @param json the document that a get found, otherwise null
      * @param retry after a failure, the op to send so that both tries are one write. Null if there is no such op, as
      *     the write had no reservation and may yet land, or would now undo a later write of its key in the batch
+     * @param home with the code {@code not-home}, the site to which the op must go. Otherwise null
      */
     public record Result(
             int status,
@@ -190,10 +191,15 @@ public record Op(
             @JsonProperty("doc") @JsonRawValue @JsonDeserialize(using = Json.Verbatim.class)
             String json,
 
-            @Nullable Op retry) {
+            @Nullable Op retry,
+            @Nullable String home) {
         @SuppressWarnings("NullAway") // as where the answer leaves them out
         static Result failed(int status, String code, String detail, @Nullable Op retry) {
-            return new Result(status, code, detail, null, null, retry);
+            return new Result(status, code, detail, null, null, retry, null);
+        }
+
+        Result withRetry(@Nullable Op other) {
+            return new Result(status, code, detail, version, json, other, home);
         }
 
         /** As {@link DecantException.Unanswered#isPending}. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param neverServed whether that site is sure to have acknowledged no write to it. The lack of a primary does not prove that
  * @param keySeparator null unless its keys are ordered
  * @param bytes an estimate of one copy's size, if it was asked for and its nodes answered; otherwise null
+ * @param home the one site that takes its conditional writes, or {@link #ANY_HOME}
  */
 public record Table(
         String name,
@@ -22,4 +23,13 @@ public record Table(
         Move move,
         boolean neverServed,
         @Nullable String keySeparator,
-        @Nullable Long bytes) {}
+        @Nullable Long bytes,
+        String home) {
+    /** Every site decides the table's conditions for itself, so two of them can both win. */
+    public static final String ANY_HOME = "any";
+
+    public Table {
+        // A server of 0.6.0 shows none.
+        home = home == null ? ANY_HOME : home;
+    }
+}

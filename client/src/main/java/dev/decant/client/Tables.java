@@ -20,7 +20,10 @@ public final class Tables {
             String placement,
             int shards,
             @Nullable String keySeparator,
-            @Nullable String versionFloor) {}
+            @Nullable String versionFloor,
+            @Nullable String home) {}
+
+    private record Home(String home) {}
 
     Tables(Transport transport) {
         this.transport = transport;
@@ -33,9 +36,15 @@ public final class Tables {
 
     /** With a separator, keys that are equal up to its first occurrence can be {@linkplain Documents#list listed} in order. */
     public Call<Table> create(String name, String placement, int shards, @Nullable String keySeparator) {
+        return create(name, placement, shards, keySeparator, null);
+    }
+
+    /** @param home see {@link Table#home}. Null for the first of the placement's sites */
+    public Call<Table> create(
+            String name, String placement, int shards, @Nullable String keySeparator, @Nullable String home) {
         return transport.call(
                 Request.put("tables", name)
-                        .body(new Creation(placement, shards, keySeparator, null))
+                        .body(new Creation(placement, shards, keySeparator, null, home))
                         .idempotencyKey(UUID.randomUUID().toString()),
                 Table.class);
     }
@@ -47,24 +56,53 @@ public final class Tables {
      */
     public Call<Table> createForRestore(
             String name, Shape shape, @Nullable String keySeparator, String greatestVersion, String idempotencyKey) {
-        return transport.call(forRestore(name, shape, keySeparator, greatestVersion, idempotencyKey), Table.class);
+        return createForRestore(name, shape, keySeparator, null, greatestVersion, idempotencyKey);
+    }
+
+    /** The same, with a {@linkplain Table#home home}, or null for the first of the placement's sites. */
+    public Call<Table> createForRestore(
+            String name,
+            Shape shape,
+            @Nullable String keySeparator,
+            @Nullable String home,
+            String greatestVersion,
+            String idempotencyKey) {
+        return transport.call(
+                forRestore(name, shape, keySeparator, home, greatestVersion, idempotencyKey), Table.class);
     }
 
     /** A repeat of {@link #createForRestore} that can create nothing. It is refused unless the key created this table. */
     public Call<Table> repeatForRestore(
             Table table, Shape shape, @Nullable String keySeparator, String greatestVersion, String idempotencyKey) {
         return transport.call(
-                forRestore(table.name(), shape, keySeparator, greatestVersion, idempotencyKey)
+                forRestore(table.name(), shape, keySeparator, null, greatestVersion, idempotencyKey)
                         .query("id", table.id()),
                 Table.class);
     }
 
     private static Request forRestore(
-            String name, Shape shape, @Nullable String keySeparator, String greatestVersion, String idempotencyKey) {
+            String name,
+            Shape shape,
+            @Nullable String keySeparator,
+            @Nullable String home,
+            String greatestVersion,
+            String idempotencyKey) {
 
         return Request.put("tables", name)
-                .body(new Creation(shape.placement(), shape.shards(), keySeparator, greatestVersion))
+                .body(new Creation(shape.placement(), shape.shards(), keySeparator, greatestVersion, home))
                 .idempotencyKey(idempotencyKey);
+    }
+
+    /**
+     * Gives a home to this table, which must have {@link Table#ANY_HOME}. Harmless to repeat. The table shows it once no other site
+     * decides its conditions, and that site has all that they decided.
+     */
+    public Call<Table> setHome(Table table, String site) {
+        return transport.call(
+                Request.put("tables", table.name(), "home")
+                        .query("id", table.id())
+                        .body(new Home(site)),
+                Table.class);
     }
 
     public Call<Table> get(String name) {

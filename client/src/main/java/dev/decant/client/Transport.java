@@ -187,19 +187,21 @@ final class Transport {
                 response.statusCode(),
                 requireNonNullElse(problem.code(), "unknown"),
                 requireNonNullElse(problem.detail(), "HTTP " + response.statusCode()),
-                requireNonNullElse(problem.problems(), List.of()));
+                requireNonNullElse(problem.problems(), List.of()),
+                problem.home());
     }
 
     private record Problem(
             @Nullable String code,
             @Nullable String detail,
-            @Nullable List<PlanLineProblem> problems) {
+            @Nullable List<PlanLineProblem> problems,
+            @Nullable String home) {
         static Problem in(byte[] body) {
             try {
                 return Json.read(body, Problem.class);
             } catch (UncheckedIOException notJson) {
                 // Something in front of the server answered, such as a load balancer.
-                return new Problem(null, null, null);
+                return new Problem(null, null, null, null);
             }
         }
     }

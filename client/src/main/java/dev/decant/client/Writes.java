@@ -54,7 +54,7 @@ record Writes(Transport transport) {
             boolean isNew = retry != null && retry.lacksReservation();
             boolean isRound = retry != null && op.isWrite() && !op.isPlainWrite();
             if ((isNew && writtenLater.contains(nameOf(op))) || (isRound && storedLater.contains(nameOf(op)))) {
-                safe.set(i, Op.Result.failed(it.status(), it.code(), it.detail(), null));
+                safe.set(i, it.withRetry(null));
             } else if (!isNew && op.isWrite() && (it.succeeded() || isWorthARetry(it.status()))) {
                 writtenLater.add(nameOf(op));
             }
@@ -226,7 +226,7 @@ record Writes(Transport transport) {
             return Op.Result.failed(503, "unavailable", "one try went unanswered, and then: " + answer.detail(), op);
         }
         boolean mayLandTwice = answer.status() >= 500 && op.lacksReservation();
-        return Op.Result.failed(answer.status(), answer.code(), answer.detail(), mayLandTwice ? null : op);
+        return answer.withRetry(mayLandTwice ? null : op);
     }
 
     private static Request request(List<Op> ops, Effect effect) {

@@ -1,6 +1,8 @@
 package dev.decant.protocol;
 
 import dev.decant.protocol.row.Coded;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A request was refused, and nothing changed. The code is stable; the message says what to change. */
 public final class RequestRefused extends RuntimeException {
@@ -28,11 +30,25 @@ public final class RequestRefused extends RuntimeException {
 
     private final Kind kind;
     private final String code;
+    private final @Nullable String home;
 
     public RequestRefused(Kind kind, String code, String message) {
+        this(kind, code, message, null);
+    }
+
+    private RequestRefused(Kind kind, String code, String message, @Nullable String home) {
         super(message, null, false, false);
         this.kind = kind;
         this.code = code;
+        this.home = home;
+    }
+
+    public static RequestRefused notHome(String home) {
+        return new RequestRefused(
+                Kind.CONFLICT,
+                "not-home",
+                "only site " + home + " decides this table's conditions: send the write to a server there",
+                home);
     }
 
     public static RequestRefused noTable(String table) {
@@ -54,6 +70,11 @@ public final class RequestRefused extends RuntimeException {
                 Kind.GONE,
                 "reservation-expired",
                 "this reservation is too old: read the document to see whether an earlier try took effect");
+    }
+
+    /** The site that would take the request, if that is why this one does not. */
+    public Optional<String> home() {
+        return Optional.ofNullable(home);
     }
 
     public Kind kind() {

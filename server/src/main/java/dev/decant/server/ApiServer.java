@@ -95,7 +95,7 @@ final class ApiServer implements ProcessRole {
                                 components.settings().site())),
                 new OpsRoutes(loop, writes, parser, renderer, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents(), role.counts(), renderer),
-                new TableRoutes(role.tables(), components.ports()),
+                new TableRoutes(role.tables(), role.homes(), components.ports()),
                 new FeedRoutes(role.feeds(), writes.secrets(), renderer),
                 new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),

@@ -32,7 +32,7 @@ export const tablePage = {
       table.primary ? badge(shape(table.primary)) : badge("being created", "busy"),
       table.primary && !isUnderWay(table.move) && startButton(table, status.placements),
     ),
-    facts({ Size: sizeOf(table), "Requests/s": trafficOf(table) }),
+    facts({ Size: sizeOf(table), "Requests/s": trafficOf(table), Home: table.home }),
     move && moveCard(move, table, status.sites),
     h("div.columns", move && factHistory(move), h("div.stack", storageCard(table), audit && auditCard(audit))),
   ],

@@ -8,6 +8,7 @@ import dev.decant.cli.terminal.ExitCode;
 import dev.decant.client.Document;
 import dev.decant.client.Documents;
 import dev.decant.client.KeyOrder;
+import dev.decant.client.Table;
 import dev.decant.client.Tables;
 import dev.decant.client.WriteOptions;
 import dev.decant.protocol.rounds.Change;
@@ -66,7 +67,7 @@ public final class DocVerbs {
         @Option(
                 names = "--if-match",
                 paramLabel = "VERSION",
-                description = "Only if the document has this version, or any for '*'. It holds within one site.")
+                description = "Only if the document has this version, or any for '*'. Send it to the table's home.")
         private @Nullable String version;
 
         WriteOptions options() {
@@ -124,7 +125,10 @@ public final class DocVerbs {
     void put(
             @Mixin WithBody which,
             @Mixin Expected expected,
-            @Option(names = "--if-absent", description = "Only if there is no such document.") boolean ifAbsent,
+            @Option(
+                            names = "--if-absent",
+                            description = "Only if there is no such document. Send it to the table's home.")
+                    boolean ifAbsent,
             @Option(names = "--ttl", paramLabel = "DURATION", description = "Delete it after so long (default: never).")
                     Duration ttl,
             @Mixin ChangeSession change)
@@ -133,7 +137,7 @@ public final class DocVerbs {
         String text = which.read();
         var options = new WriteOptions(expected.version, ifAbsent, ttl);
         if (change.isDryRun()) {
-            change.rehearse(() -> checkWrite(Change.Kind.PUT, documents, which, text, options));
+            change.rehearse(() -> checkWrite(change, Change.Kind.PUT, documents, which, text, options));
             change.proceedsTo((documents.get(which.key).execute().isPresent() ? "replace " : "add ") + which);
         } else {
             change.show(
@@ -147,7 +151,7 @@ public final class DocVerbs {
     void patch(@Mixin WithBody which, @Mixin Expected expected, @Mixin ChangeSession change) throws IOException {
         Documents documents = which.forWriting(change);
         String text = which.read();
-        change.rehearse(() -> checkWrite(Change.Kind.PATCH, documents, which, text, expected.options()));
+        change.rehearse(() -> checkWrite(change, Change.Kind.PATCH, documents, which, text, expected.options()));
         if (change.proceedsTo("patch " + which)) {
             change.show(
                     new Written(
@@ -160,7 +164,7 @@ public final class DocVerbs {
     @Command(description = "Delete a document, and print the version of the deletion.")
     void delete(@Mixin Which which, @Mixin Expected expected, @Mixin ChangeSession.Destructive change) {
         Documents documents = which.forWriting(change);
-        change.rehearse(() -> checkWrite(Change.Kind.DELETE, documents, which, null, expected.options()));
+        change.rehearse(() -> checkWrite(change, Change.Kind.DELETE, documents, which, null, expected.options()));
         if (change.proceedsTo("delete " + which)) {
             change.show(
                     new Written(
@@ -245,9 +249,21 @@ public final class DocVerbs {
     }
 
     private static void checkWrite(
-            Change.Kind kind, Documents documents, Which which, @Nullable String text, WriteOptions options) {
+            CommandSession session,
+            Change.Kind kind,
+            Documents documents,
+            Which which,
+            @Nullable String text,
+            WriteOptions options) {
         String expected = options.version();
         RequestRules.write(kind, which.key, text, expected, options.onlyIfAbsent(), options.ttl());
+        if (expected != null || options.onlyIfAbsent()) {
+            String home = session.client().tables().get(which.table).execute().home();
+            refuseIf(
+                    !home.equals(Table.ANY_HOME)
+                            && !home.equals(session.client().sites().execute().site()),
+                    "only site " + home + " decides the conditions of " + which.table);
+        }
         Optional<String> found = documents.get(which.key).execute().map(Document::version);
         if (found.isEmpty()) {
             refuseIf(expected != null || kind == Change.Kind.PATCH, "there is no document " + which);

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,6 +62,9 @@ public final class RestoreVerb implements Callable<Void> {
 
     @Option(names = "--placement", paramLabel = "NAME", description = "Put the tables there (default: where each was).")
     private String placement;
+
+    @Option(names = "--home", paramLabel = "SITE", description = TableVerbs.HOME)
+    private @Nullable String home;
 
     @Option(
             names = "--progress",
@@ -122,6 +126,7 @@ public final class RestoreVerb implements Callable<Void> {
         List<SavedTable> missing =
                 tables.stream().filter(it -> !targets.containsKey(it)).toList();
         requirePlacements(missing);
+        TableVerbs.requirePossibleHome(change, home);
         if (!change.proceedsTo("restore " + Units.count(tables.size(), "table") + " from "
                 + backup.header().began())) {
             return;
@@ -274,6 +279,7 @@ public final class RestoreVerb implements Callable<Void> {
                         nameOf(saved),
                         shapeOf(saved),
                         saved.keySeparator(),
+                        home,
                         attempt.versionFloor(),
                         attempt.creation());
     }

@@ -32,6 +32,9 @@ import picocli.CommandLine.Parameters;
                   decant table list reviews:
                   decant table delete reviews --retain 7d""")
 public final class TableVerbs {
+    static final String HOME =
+            "The one site that takes conditional writes (default: the placement's first). With 'any' all do, and two can both win.";
+
     @Command(description = "Create a table, and wait until it is usable. Harmless to repeat.")
     void create(
             @Parameters(paramLabel = "TABLE", description = "The table's name.") String name,
@@ -54,6 +57,7 @@ public final class TableVerbs {
                                     "Keep keys in order that are equal up to this text, for 'doc list'. It never changes.")
                     @Nullable
                     String separator,
+            @Option(names = "--home", paramLabel = "SITE", description = HOME) @Nullable String home,
             // Returns sooner. Off, since the table may not be usable yet. Turn it on to create many at once. Not
             // measured; no journal entry.
             @Option(
@@ -67,17 +71,53 @@ public final class TableVerbs {
         var shape = new Shape(placement, shards);
         if (change.isDryRun()) {
             change.rehearse(() -> RequestRules.table(shards, separator));
-            find(change, name).execute().ifPresent(it -> requireSeparator(it, separator, ExitCode.REFUSED));
+            find(change, name).execute().ifPresent(it -> {
+                requireSeparator(it, separator, ExitCode.REFUSED);
+                requireHome(it, home, ExitCode.REFUSED);
+            });
+            requirePossibleHome(change, home);
             change.proceedsTo(rehearseCreation(change, name, shape));
             return;
         }
-        Table table = tables.create(name, placement, shards, separator).execute();
+        Table table = tables.create(name, placement, shards, separator, home).execute();
         if (!noWait && table.primary() == null) {
             table = awaitReady(change, watch, table);
         }
         requireSeparator(table, separator, ExitCode.FAILED);
+        requireHome(table, home, ExitCode.FAILED);
         requireShape(table, shape);
         change.show(table, t -> name + (t.primary() == null ? " is being created on " : " is ready on ") + shape);
+    }
+
+    @Command(
+            name = "set-home",
+            description =
+                    "Give a home to a table whose home is 'any', and wait until no other site takes its conditions.")
+    void setHome(
+            @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.") String name,
+            @Parameters(
+                            index = "1",
+                            paramLabel = "SITE",
+                            description = "The one site that is to take its conditional writes.")
+                    String site,
+            @Mixin ProgressWatcher watch,
+            @Mixin ChangeSession change) {
+        Table table = change.client().tables().get(name).execute();
+        if (change.isDryRun()) {
+            requireServing(change, site);
+            requireHome(table, hasHome(table) ? site : null, ExitCode.REFUSED);
+        }
+        if (!change.proceedsTo("have all sites but " + site + " refuse conditional writes to " + name + ", for good")) {
+            return;
+        }
+        change.client().tables().setHome(table, site).execute();
+        Table homed = watch.until(
+                change,
+                following(change, table),
+                TableVerbs::hasHome,
+                it -> hasHome(it) ? Reading.of("done") : new Reading("handing over", null, "every site must confirm"));
+        requireHome(homed, site, ExitCode.FAILED);
+        change.show(homed, it -> "The home of " + name + " is " + site + ".");
     }
 
     @Command(aliases = "ls", description = "List tables by name.")
@@ -155,10 +195,36 @@ public final class TableVerbs {
 
     /** For a table whose creation has been ordered, so whatever stops the wait is no refusal. */
     static Table awaitReady(ChangeSession session, ProgressWatcher watch, Table ordered) {
-        Call<Table> same = find(session, ordered.name())
+        return watch.until(session, following(session, ordered), t -> t.primary() != null, TableVerbs::creation);
+    }
+
+    private static Call<Table> following(ChangeSession session, Table ordered) {
+        return find(session, ordered.name())
                 .map(now -> now.filter(it -> it.id().equals(ordered.id()))
                         .orElseThrow(() -> ExitCode.FAILED.because(ordered.name() + " has been deleted meanwhile")));
-        return watch.until(session, same, t -> t.primary() != null, TableVerbs::creation);
+    }
+
+    private static boolean hasHome(Table table) {
+        return !table.home().equals(Table.ANY_HOME);
+    }
+
+    private static void requireHome(Table table, @Nullable String asked, ExitCode otherwise) {
+        if (asked != null && !table.home().equals(asked)) {
+            throw otherwise.because("another call has given " + table.name() + " the home " + table.home());
+        }
+    }
+
+    static void requirePossibleHome(CommandSession session, @Nullable String home) {
+        if (home != null && !home.equals(Table.ANY_HOME)) {
+            requireServing(session, home);
+        }
+    }
+
+    private static void requireServing(CommandSession session, String site) {
+        if (session.client().sites().execute().sites().stream()
+                .noneMatch(it -> it.name().equals(site) && it.state().equals("active"))) {
+            throw ExitCode.REFUSED.because("there is no active site " + site);
+        }
     }
 
     /** Creations that race are all accepted, and make one table. */
@@ -203,7 +269,7 @@ public final class TableVerbs {
     }
 
     private static Columns summary(List<Table> tables) {
-        var columns = Columns.headed("TABLE", "PRIMARY", "SIZE", "COPIES", "LATEST MOVE");
+        var columns = Columns.headed("TABLE", "PRIMARY", "SIZE", "COPIES", "HOME", "LATEST MOVE");
         for (Table table : tables) {
             Move move = table.move();
             String latest = move == null ? null : MoveText.state(move) + ", " + MoveText.route(move);
@@ -212,6 +278,7 @@ public final class TableVerbs {
                     primary(table),
                     Units.bytes(table.bytes()),
                     table.storages().size(),
+                    table.home(),
                     latest);
         }
         return columns;
@@ -222,6 +289,7 @@ public final class TableVerbs {
                 .row("table", table.name())
                 .row("id", table.id())
                 .row("primary", primary(table))
+                .row("home", table.home())
                 .row("usage", usage);
         if (table.keySeparator() != null) {
             columns.row("key separator", table.keySeparator());

@@ -64,6 +64,7 @@ public final class Load implements AutoCloseable {
     private final List<Moves> moves;
     private final boolean preloaded;
     private IntPredicate share = table -> true;
+    private String homeField = "";
 
     public Load(TargetServers target, List<Table> tables, Path history) {
         this(target, tables, history, false);
@@ -105,6 +106,11 @@ public final class Load implements AutoCloseable {
         share = tables;
     }
 
+    /** From now on creates tables with this home, which may be "any", and not with the default. */
+    public void home(String home) {
+        homeField = ",\"home\":\"" + home + "\"";
+    }
+
     /** Returns when every site can use every table. */
     public void createTables() {
         createTables(clients);
@@ -130,7 +136,7 @@ public final class Load implements AutoCloseable {
 
     private CompletableFuture<Void> order(Client client, int index) {
         Table table = tables.get(index);
-        String shape = "{\"placement\":\"%s\",\"shards\":%d}".formatted(table.placement(), table.shards());
+        String shape = "{\"placement\":\"%s\",\"shards\":%d%s}".formatted(table.placement(), table.shards(), homeField);
         return RetryingCalls.until(
                 () -> client.site().call("PUT", path(index), shape).thenApply(answer -> unless(answer.ok(), answer)));
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,14 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--operate", description = "Move, cancel and roll back the first N tables while the traffic lasts.")
     private int operate;
 
+    @Option(
+            names = "--race",
+            paramLabel = "HOME",
+            description =
+                    "While the traffic lasts, race with conditions from all sites, in a new table that keeps moving."
+                            + " HOME is its home: a site, or any.")
+    private @Nullable String racedHome;
+
     @Option(names = "--window", description = "Seconds in each window of statistics.")
     private int window = 10;
 
@@ -183,8 +192,12 @@ public final class LoadCommand implements Callable<Integer> {
             step(create, "created", load::createTables);
             step(preload && !spread, "preloaded", load::preload);
             step(preload && spread, "preloaded", () -> load.preloadPart(clientsOf(load), i -> i % part[1] == part[0]));
+            boolean keptConditions = true;
             if (seconds > 0) {
-                sendTraffic(load, log);
+                try (RacedTable raced = racedHome == null ? null : race(racedHome)) {
+                    sendTraffic(load, log);
+                    keptConditions = raced == null || raced.check();
+                }
             }
             step(readBack > 0, "read back", () -> load.settleWritten(Duration.ofSeconds(patience), readBack));
             step(audit, "audited", () -> load.settle(Duration.ofSeconds(patience)));
@@ -194,8 +207,19 @@ public final class LoadCommand implements Callable<Integer> {
                     .check(load.recorder().history());
             System.out.println(verdict);
             log.endWith(verdict.violations());
-            return verdict.violations() == 0 ? 0 : 1;
+            return verdict.violations() == 0 && keptConditions ? 0 : 1;
         }
+    }
+
+    /** Its checker must know every write of a key, so no other run may share the table. */
+    private RacedTable race(String home) {
+        String name = prefix + "-raced-" + UUID.randomUUID();
+        return new RacedTable(
+                TargetServers.read(cluster),
+                new Table(name, placement, shards, 1),
+                home,
+                Path.of(history + ".raced"),
+                Duration.ofSeconds(patience));
     }
 
     private void sendTraffic(Load load, LatencyLog log) throws IOException, InterruptedException {

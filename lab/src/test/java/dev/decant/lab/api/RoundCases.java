@@ -3,6 +3,7 @@ package dev.decant.lab.api;
 import static dev.decant.lab.api.Api.doc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.decant.client.DecantClient;
@@ -155,6 +156,67 @@ abstract class RoundCases {
                         .execute())
                 .extracting(it -> it.status() + Objects.toString(it.json(), ""))
                 .containsExactly("404", "200", "412", "200", "412", "400", "400", "503", "200{\"a\":1,\"b\":2}");
+    }
+
+    @Test
+    void onlyTheHomeTakesAConditionAndTheOthersNameIt() {
+        List<String> names = sites.cluster().sites();
+        String table = sites.create("homed", 2);
+        String path = doc(table, "k");
+        assertThat(sites.last().get("/v1/tables/" + table).json().get("home").asText())
+                .isEqualTo(names.get(0));
+
+        Api.Answer refused = sites.last().send("PUT", path, "{}".getBytes(UTF_8), "If-None-Match", "*");
+        assertThat(refused.expect(409).get("home").asText()).isEqualTo(names.get(0));
+        refused.expect(409, "not-home");
+        DecantClient abroad = sites.cluster().client(names.get(1));
+        assertThatThrownBy(() -> abroad.documents(table)
+                        .delete("k", WriteOptions.ifMatch("*"))
+                        .execute())
+                .isInstanceOfSatisfying(
+                        Refused.class, it -> assertThat(it.home()).contains(names.get(0)));
+        assertThat(abroad.batch(List.of(
+                                Op.put(table, "j", "{}").ifAbsent(),
+                                Op.get(table, "j"),
+                                Op.put(table, "j", "{}"),
+                                Op.patch(table, "j", "{}").ifMatch("*"),
+                                Op.patch(table, "j", "{}")))
+                        .execute())
+                .extracting(it -> it.status() + Objects.toString(it.home(), ""))
+                .containsExactly("409" + names.get(0), "404", "200", "409" + names.get(0), "200");
+        send("PUT", path, "{}", "If-None-Match", "*").expect(200);
+
+        String shape = "{'placement':'hot','shards':2,'home':'%s'}";
+        api.put("/v1/tables/" + table, shape.formatted(names.get(0))).expect(200);
+        api.put("/v1/tables/" + table, shape.formatted("any")).expect(409, "table-exists");
+        api.put("/v1/tables/homed-nowhere", shape.formatted("nowhere")).expect(400, "invalid-home");
+        api.put("/v1/tables/" + table + "/home", "{'home':'" + names.get(1) + "'}")
+                .expect(409, "home-exists");
+    }
+
+    @Test
+    void aTableWithoutAHomeIsGivenOne() {
+        List<String> names = sites.cluster().sites();
+        String home = names.get(names.size() - 1);
+        String table = sites.create("homeless", "{'placement':'hot','shards':2,'home':'any'}");
+        String path = "/v1/tables/" + table;
+        send("PUT", doc(table, "k"), "{}", "If-None-Match", "*").expect(200);
+        for (String wrong : List.of("any", "", "nowhere")) {
+            api.put(path + "/home", "{'home':'" + wrong + "'}").expect(400, "invalid-home");
+        }
+
+        assertThat(api.put(path + "/home", "{'home':'" + home + "'}")
+                        .expect(202)
+                        .get("home")
+                        .asText())
+                .isEqualTo("any");
+        Sites.await(() -> api.get(path).json().get("home").asText(), home::equals);
+
+        send("PUT", doc(table, "j"), "{}", "If-None-Match", "*").expect(409, "not-home");
+        sites.last()
+                .send("PUT", doc(table, "k"), "{}".getBytes(UTF_8), "If-None-Match", "*")
+                .expect(412, "condition-failed");
+        api.put(path + "/home", "{'home':'" + home + "'}").expect(202);
     }
 
     private static void vote(Documents votes) {

@@ -32,8 +32,8 @@ class ServerHintsTest implements GroupViews {
     void aClientAsksOnceForEachRunOfShardsAndThenKnowsEveryKeysServer() {
         ServerHints client = new ServerHints(SERVERS);
         for (String separator : List.of("", "/", " é")) {
-            Storage storage =
-                    new Storage("0".repeat(32), "hot", 16, List.of(), separator).spreadOver(List.of(1L, 2L, 5L, 7L));
+            Storage storage = new Storage("0".repeat(32), "hot", 16, List.of(), separator, "")
+                    .spreadOver(List.of(1L, 2L, 5L, 7L));
             TableView view = new TableView(1, List.of(storage), 0);
             ReplicaHints server = new ReplicaHints(
                     table -> CompletableFuture.completedFuture(new TableViews.Held(view, null)), this, "east");

@@ -62,7 +62,7 @@ record PlacementGate(ProtocolLoop loop, Settings settings, CatalogAccess catalog
                 Optional.empty(),
                 Optional.of(settings.placements()
                         .newStorage(rank, placement, wanted.shards())
-                        .withSeparator(wanted.separator())),
+                        .like(wanted)),
                 late.terms(),
                 new Order.Origin(settings.site(), settings.name(), loop.wallMicros(), ""),
                 late.spared(),

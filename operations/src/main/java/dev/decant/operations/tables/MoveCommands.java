@@ -383,7 +383,7 @@ public final class MoveCommands {
         OrderRank rank =
                 OrderRank.of(incarnation.number(), incarnation.top().rank().number() + 1, id);
         Optional<Storage> target = Optional.of(
-                settings.placements().newStorage(rank, placement, shards).withSeparator(primary.separator()));
+                settings.placements().newStorage(rank, placement, shards).like(primary));
         return new Order(
                 rank,
                 Order.Kind.MOVE,
@@ -395,7 +395,7 @@ public final class MoveCommands {
     }
 
     /** A site may hear of a table's move before it hears that the table's creation was promoted. */
-    private static Storage primaryOf(String table, TableIncarnation incarnation) {
+    static Storage primaryOf(String table, TableIncarnation incarnation) {
         return incarnation
                 .primary()
                 .orElseThrow(() ->

@@ -59,7 +59,8 @@ final class StatusReporter {
                 incarnation.storages(purging(incarnation.top())),
                 latest,
                 wasNeverServed(incarnation),
-                incarnation.separator()));
+                incarnation.separator(),
+                facts.homeOf(incarnation).shown()));
     }
 
     /** A site that was added later has no part in a purge that was over by then. */

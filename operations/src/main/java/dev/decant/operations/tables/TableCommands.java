@@ -10,6 +10,7 @@ import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.catalog.TableIncarnation;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.MetadataRow;
@@ -72,9 +73,13 @@ public final class TableCommands {
             }
             return commandQueue
                     .findRepeated(
-                            facts, key, order -> request.isMetBy(order.target().orElseThrow()))
+                            facts,
+                            key,
+                            order -> order.target()
+                                    .filter(it -> request.isMetBy(it) && request.allowsHome(it.firstHome()))
+                                    .isPresent())
                     .thenCompose(earlier -> earlier.isPresent()
-                            ? repeated(facts, earlier.get())
+                            ? repeated(facts, request, earlier.get())
                             : commandQueue
                                     .lookForPlacement(Optional.of(request.placement()))
                                     .thenCompose(looked -> createOnce(facts, request, commandQueue.origin(by, key))));
@@ -194,7 +199,8 @@ public final class TableCommands {
                 origin);
         // There is nothing to copy, but MIRRORING must be confirmed: a racing creation may already hold writes.
         Step first = Safeguard.CREATION_CONFIRMS_MIRRORING.holds() ? Step.MIRRORING : Step.PROMOTED;
-        return sizer.seat(order.target().orElseThrow(), Optional.empty())
+        return HomeCommands.firstHome(ports, settings, placement, request.home())
+                .thenCompose(home -> sizer.seat(order.target().orElseThrow().withFirstHome(home), Optional.empty()))
                 .thenCompose(seated -> commandQueue.place(
                         facts, order.withTarget(seated).withVersionFloor(request.versionFloor()), first))
                 .thenCompose(statuses::ofTable)
@@ -240,11 +246,13 @@ public final class TableCommands {
         }
     }
 
-    private CompletableFuture<Created> repeated(TableFacts facts, OrderState creation) {
+    private CompletableFuture<Created> repeated(TableFacts facts, TableRequest request, OrderState creation) {
         if (TableRef.of(facts.table(), creation.rank().incarnation()).in(facts).isEmpty()) {
             throw tableDeleted();
         }
         requireSeparator(facts, creation.order().target().orElseThrow().separator());
+        // A rival with another home may have won. A home that has been changed since says nothing against this call.
+        requireHome(facts, request, facts.homeOf(facts.current().orElseThrow()).first());
         return statuses.ofTable(facts)
                 .thenCompose(it ->
                         creation.order().versionFloor() == 0 || it.primary().isEmpty()
@@ -265,7 +273,13 @@ public final class TableCommands {
         if (!creation.reached(Step.PURGED) && !TableCommandQueue.isPast(facts, creation)) {
             // The promotion may get here before a third site's confirmation.
             return CompletableFuture.completedFuture(new TableStatus(
-                    table.table(), Optional.empty(), table.storages(), table.move(), false, table.separator()));
+                    table.table(),
+                    Optional.empty(),
+                    table.storages(),
+                    table.move(),
+                    false,
+                    table.separator(),
+                    table.home()));
         }
         // A site that has joined since never gives one. Whoever promoted the creation had all that there are.
         return commandQueue.inEverySite(table.table().name(), creation.order()).thenApply(known -> {
@@ -293,6 +307,7 @@ public final class TableCommands {
         Storage has =
                 incarnation.primary().or(incarnation.top().order()::target).orElseThrow();
         requireSeparator(facts, request.separator());
+        requireHome(facts, request, facts.homeOf(incarnation).latest().site());
         if (!request.isMetBy(has)) {
             throw new RequestRefused(
                     RequestRefused.Kind.CONFLICT,
@@ -303,6 +318,15 @@ public final class TableCommands {
         return answers.fileFound(facts.table(), key, incarnation.number())
                 .thenCompose(filed -> statuses.ofTable(facts))
                 .thenApply(it -> new Created(it, false));
+    }
+
+    private static void requireHome(TableFacts facts, TableRequest request, String has) {
+        if (!request.allowsHome(has)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "table-exists",
+                    "table %s is there with the home %s".formatted(facts.table(), TableHome.nameOf(has)));
+        }
     }
 
     private static void requireSeparator(TableFacts facts, String separator) {

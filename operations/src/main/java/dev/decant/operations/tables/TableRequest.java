@@ -1,6 +1,8 @@
 package dev.decant.operations.tables;
 
+import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.row.Storage;
+import java.util.Optional;
 
 /**
  * What a creation asks for.
@@ -8,8 +10,18 @@ import dev.decant.protocol.row.Storage;
  * @param separator see {@link Storage}
  * @param versionFloor see {@link dev.decant.protocol.catalog.Order}. A table that is there cannot be given one, and is refused. A restore may
  *     begin only when a repeat of the call shows a primary, as no write can then be below the floor
+ * @param home a site, or {@link TableHome#ANY}. Without one, a new table gets the first of its placement's sites
  */
-public record TableRequest(String placement, int shards, String separator, long versionFloor) {
+public record TableRequest(String placement, int shards, String separator, long versionFloor, Optional<String> home) {
+    public TableRequest(String placement, int shards, String separator, long versionFloor) {
+        this(placement, shards, separator, versionFloor, Optional.empty());
+    }
+
+    /** @param site empty for a table without a home */
+    boolean allowsHome(String site) {
+        return home.stream().allMatch(TableHome.nameOf(site)::equals);
+    }
+
     boolean isMetBy(Storage storage) {
         return storage.fits(placement, shards) && storage.separator().equals(separator);
     }

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param move the latest
  * @param neverServed whether this site is sure to have acknowledged no write to it. The lack of a primary does not prove that
  * @param separator empty unless its keys are ordered
+ * @param home see {@link dev.decant.protocol.catalog.TableHome#shown}
  */
 public record TableStatus(
         TableRef table,
@@ -19,4 +20,5 @@ public record TableStatus(
         List<Storage> storages,
         Optional<MoveStatus> move,
         boolean neverServed,
-        String separator) {}
+        String separator,
+        String home) {}

@@ -4,6 +4,7 @@ import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * Something true of one order, for good. A site may hold any subset of a table's facts, so a step carries its whole
@@ -122,7 +123,7 @@ public sealed interface Fact {
      * Every table that had this name before that incarnation is purged in every site. Their pruned facts may come back,
      * and no order of a later table outranks them.
      *
-     * <p>It is the one fact of no order. Its row is a waiver of the lowest rank, which Decant 0.2.0 reads and ignores,
+     * <p>It is a fact of no order. Its row is a waiver of the lowest rank, which Decant 0.2.0 reads and ignores,
      * and its stamp is the incarnation: so the latest replaces the others, and no prune erases it.
      */
     record Forgotten(int before) implements Fact {
@@ -137,6 +138,50 @@ public sealed interface Fact {
         public MetadataRow toRow() {
             MetadataRow waiver = new Waived(NO_ORDER).toRow();
             return new MetadataRow(waiver.key(), before, waiver.value());
+        }
+    }
+
+    /**
+     * How far a claim to be the table's home has come: see {@link TableHome}. It belongs to no order. Its row lies above all orders of
+     * its incarnation, so that only the end of that erases it.
+     */
+    record OfHome(int incarnation, HomeClaim claim, Stage stage, List<String> sites) implements Fact {
+        /** What the fact says, and what its sites are. */
+        public enum Stage implements Coded {
+            /** The claim has been made. It has no sites. */
+            MADE(1),
+            /** The one site decides nothing by a lesser claim any more, and all that it has decided is in the table. */
+            YIELDED(2),
+            /** The claim's site has all that the others have. The sites are those that were retired before it took that. */
+            OPENED(3);
+
+            private final int code;
+
+            Stage(int code) {
+                this.code = code;
+            }
+
+            @Override
+            public int code() {
+                return code;
+            }
+        }
+
+        @Override
+        public OrderRank rank() {
+            return OrderRank.aboveAll(incarnation);
+        }
+
+        @Override
+        public MetadataRow toRow() {
+            return line(
+                    rank(),
+                    "h" + claim.number() + " " + claim.site() + " " + stage.code() + " " + String.join(" ", sites),
+                    RecordCodec.out()
+                            .number(claim.number())
+                            .text(claim.site())
+                            .code(stage)
+                            .list(sites, RecordCodec.Out::text));
         }
     }
 
@@ -160,6 +205,12 @@ public sealed interface Fact {
                             in.number(),
                             in.text(),
                             CopyTotals.read(in));
+                case 'h' ->
+                    new OfHome(
+                            rank.incarnation(),
+                            new HomeClaim(in.integer(), in.text()),
+                            in.code(OfHome.Stage.class),
+                            in.list(RecordCodec.In::text));
                 case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> detail.isEmpty() ? new Released(rank) : new Switched(rank, detail);
                 case 'w' -> rank.equals(Forgotten.NO_ORDER) ? new Forgotten((int) row.stamp()) : new Waived(rank);

@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.RecordCodec;
@@ -145,9 +146,11 @@ public record Order(
         return origin.idempotencyKey.startsWith(CANCEL_BY_BATCH);
     }
 
-    /** Whether its target hashes keys as that storage does. */
+    /** Whether its target hashes keys as that storage does, and has their conditions decided in the same site. */
     public boolean canShareRowsWith(Storage storage) {
-        return target.isEmpty() || target.get().separator().equals(storage.separator());
+        return target.stream()
+                .allMatch(it -> it.separator().equals(storage.separator())
+                        && (it.firstHome().equals(storage.firstHome()) || !Safeguard.OTHER_HOME_IS_VOID.holds()));
     }
 
     public boolean targets(Storage storage) {

@@ -59,6 +59,11 @@ public record OrderRank(String key) implements Comparable<OrderRank> {
         return of(incarnation, FINAL, idAt(0, loop));
     }
 
+    /** No order has it, and no prune of that incarnation's orders reaches it. */
+    static OrderRank aboveAll(int incarnation) {
+        return of(incarnation, FINAL, "f".repeat(ATTEMPT_AT - ID_AT));
+    }
+
     boolean standsInForLostDeletion() {
         return number() == FINAL && HexFormat.fromHexDigitsToLong(key, ID_AT, ID_AT + 11) == 0;
     }

@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import dev.decant.protocol.row.Storage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,8 +16,9 @@ import java.util.stream.Stream;
  * All that one site knows of one table's name. It depends only on the set of facts, never on their order of arrival.
  *
  * @param incarnations the latest first
+ * @param ofHomes of any incarnation, in the order of their rows
  */
-public record TableFacts(String table, List<TableIncarnation> incarnations) {
+public record TableFacts(String table, List<TableIncarnation> incarnations, List<Fact.OfHome> ofHomes) {
     public static TableFacts of(String table, Collection<? extends Fact> facts) {
         Map<OrderRank, List<Fact>> byRank = new TreeMap<>(Comparator.reverseOrder());
         int first = 0;
@@ -35,6 +37,12 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
                 table,
                 byIncarnation.headMap(first, true).values().stream()
                         .map(TableIncarnation::new)
+                        .toList(),
+                facts.stream()
+                        .filter(Fact.OfHome.class::isInstance)
+                        .map(Fact.OfHome.class::cast)
+                        .distinct()
+                        .sorted(Comparator.comparing(it -> it.toRow().key()))
                         .toList());
     }
 
@@ -45,7 +53,8 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
     public TableFacts with(List<Fact> more) {
         return of(
                 table,
-                Stream.concat(orders().flatMap(it -> it.facts().stream()), more.stream())
+                Stream.of(orders().flatMap(it -> it.facts().stream()), ofHomes.stream(), more.stream())
+                        .<Fact>flatMap(some -> some)
                         .toList());
     }
 
@@ -108,7 +117,8 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
                         .map(it -> standsAside.test(it)
                                 ? it.belowQueuedCollection().orElse(it)
                                 : it)
-                        .toList());
+                        .toList(),
+                ofHomes);
     }
 
     /** The earlier incarnations whose deletion is not known here. It is on its way, or was lost with its site. */
@@ -135,7 +145,20 @@ public record TableFacts(String table, List<TableIncarnation> incarnations) {
     }
 
     public TableView viewIn(String site) {
-        return current().map(it -> it.viewIn(site)).orElse(TableView.NONE);
+        return current().map(it -> it.viewIn(site).with(homeOf(it))).orElse(TableView.NONE);
+    }
+
+    /** Until the incarnation has a primary, a racing creation can change it. */
+    public TableHome homeOf(TableIncarnation incarnation) {
+        return new TableHome(
+                incarnation
+                        .primary()
+                        .or(incarnation.top().order()::target)
+                        .map(Storage::firstHome)
+                        .orElse(""),
+                ofHomes.stream()
+                        .filter(it -> it.incarnation() == incarnation.number())
+                        .toList());
     }
 
     /** The ranks that the live set rests on. Unlike the live set itself, they never return to an earlier value. */

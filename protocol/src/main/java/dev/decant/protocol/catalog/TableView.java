@@ -14,16 +14,25 @@ import java.util.Optional;
  * @param versionFloor see {@link Order}
  */
 public record TableView(
-        int incarnation, List<Storage> live, long versionFloor, MarkerFloors markers, Optional<Owed> owed) {
+        int incarnation,
+        List<Storage> live,
+        long versionFloor,
+        MarkerFloors markers,
+        Optional<Owed> owed,
+        TableHome home) {
     public static final TableView NONE = new TableView(0, List.of(), 0);
 
     public TableView(int incarnation, List<Storage> live, long versionFloor) {
-        this(incarnation, live, versionFloor, MarkerFloors.NONE, Optional.empty());
+        this(incarnation, live, versionFloor, MarkerFloors.NONE, Optional.empty(), TableHome.NONE);
+    }
+
+    TableView with(TableHome its) {
+        return live.isEmpty() ? this : new TableView(incarnation, live, versionFloor, markers, owed, its);
     }
 
     /** For a retired site, which has no mover to make up for a loss, and is exported as it is. */
     public TableView owingNothing() {
-        return new TableView(incarnation, live, versionFloor, markers, Optional.empty());
+        return new TableView(incarnation, live, versionFloor, markers, Optional.empty(), home);
     }
 
     /** What every new timestamp goes above. */

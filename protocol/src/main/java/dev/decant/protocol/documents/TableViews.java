@@ -4,6 +4,7 @@ import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.row.Version;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,6 +16,20 @@ public interface TableViews {
 
     /** It fails as a request for a document of that table would. */
     CompletableFuture<Held> hold(TableRef table);
+
+    /**
+     * The same for a write with a condition. It also fails where this site surely has nothing to say to that.
+     *
+     * @param isReserved whether an earlier try may have been ruled on here
+     */
+    default CompletableFuture<Held> holdToDecide(TableRef table, boolean isReserved) {
+        return hold(table);
+    }
+
+    /** What to answer in place of deciding a condition by rows that have just been read under that view. Empty if this site may decide. */
+    default CompletableFuture<Optional<RuntimeException>> objectionTo(TableView view) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
 
     /** A new turn, with the mark of the losses that this process knows of. */
     default Version marked(Version turn) {

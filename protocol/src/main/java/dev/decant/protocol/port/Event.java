@@ -63,6 +63,8 @@ public enum Event {
     /** It never will be, as it has had to keep old markers. */
     MARKERS_KEPT,
     TABLE_REPAIRED,
+    /** The detail is the site that now decides the table's conditions. */
+    HOME_OPENED,
     SITE_FENCED,
     SITE_STOPPED,
     LEVEL_RAISED,

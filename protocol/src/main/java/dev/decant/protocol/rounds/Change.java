@@ -54,6 +54,11 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
         return new Change(Kind.EXPIRY, Condition.PRESENT, new byte[0], passed);
     }
 
+    /** Whether a client has set a condition, which only the table's home decides. */
+    boolean isConditional() {
+        return kind != Kind.EXPIRY && !condition.equals(Condition.ALWAYS);
+    }
+
     Effect applyTo(Key key, Optional<Row> row, Moment now) {
         Optional<Row> document = row.filter(it -> !it.isDeletion());
         if (!condition.holdsFor(document)) {

@@ -90,6 +90,9 @@ final class Round {
     /** As the requests that have been judged leave it. */
     private Optional<Row> row = Optional.empty();
 
+    /** Why this site may not decide conditions, if it may not. */
+    private Optional<RuntimeException> objection = Optional.empty();
+
     private Optional<Stamps> stamps = Optional.empty();
     private boolean hasMetLoss;
     private int judged;
@@ -138,7 +141,8 @@ final class Round {
         return ballots.prepare(record, ballot)
                 .thenAccept(this::inherit)
                 .thenCompose(promised -> live.read(subject.key()).thenCombine(lookUpFiled(), (row, looked) -> row))
-                .thenCompose(read -> requireView().thenCompose(stands -> decide(read)))
+                .thenCompose(read ->
+                        requireView().thenCompose(stands -> hearObjection()).thenCompose(heard -> decide(read)))
                 .thenCompose(this::carryOut)
                 .whenComplete((done, failure) ->
                         ballots.finish(turn, failure == null ? done : Optional.empty(), hasTooManyRulings()))
@@ -181,6 +185,13 @@ final class Round {
                 throw new Overtaken();
             }
         });
+    }
+
+    /** After the promise: a site that yields to a new home shakes hands, and then outbids every ballot that has one. */
+    private CompletableFuture<Void> hearObjection() {
+        return petitions.stream().anyMatch(it -> it.change.isConditional())
+                ? setting.views.objectionTo(held.view()).thenAccept(heard -> objection = heard)
+                : Async.done();
     }
 
     private void inherit(BallotStore.Verdict promise) {
@@ -284,6 +295,10 @@ final class Round {
         }
         if (petition.isReservedUpTo(held.view().markers().expired()) || mayBeForgotten(petition)) {
             answers.add(() -> petition.fail(RequestRefused.reservationExpired()));
+            return Async.done();
+        }
+        if (change.isConditional() && objection.isPresent()) {
+            answers.add(() -> petition.fail(objection.orElseThrow()));
             return Async.done();
         }
         // After the read: the client may since have written again, and this write must not be applied on top of that.

@@ -14,8 +14,10 @@ import java.util.stream.IntStream;
  *     quorums that do not meet. Empty in an order of a release before 0.3.0
  * @param separator empty, or where the {@linkplain Key#of(String, String) hashed part} of each key ends. Rows pass only between
  *     storages that agree on it
+ * @param firstHome the home that its table was created with, or empty if that had none. Like the separator, every move passes it on,
+ *     so that it outlasts the pruning of the creation
  */
-public record Storage(String id, String placement, int shards, List<Run> runs, String separator) {
+public record Storage(String id, String placement, int shards, List<Run> runs, String separator, String firstHome) {
     public static final int MOST_RUNS = 1024;
 
     /** The shards from this one up to the next run's first, and the group of replicas that holds them. */
@@ -26,7 +28,7 @@ public record Storage(String id, String placement, int shards, List<Run> runs, S
     }
 
     public Storage(String id, String placement, int shards, List<Run> runs) {
-        this(id, placement, shards, runs, "");
+        this(id, placement, shards, runs, "", "");
     }
 
     public Storage {
@@ -52,11 +54,20 @@ public record Storage(String id, String placement, int shards, List<Run> runs, S
     }
 
     public Storage withSeparator(String other) {
-        return new Storage(id, placement, shards, runs, other);
+        return new Storage(id, placement, shards, runs, other, firstHome);
+    }
+
+    public Storage withFirstHome(String site) {
+        return new Storage(id, placement, shards, runs, separator, site);
+    }
+
+    /** With what all storages of one table have in common. */
+    public Storage like(Storage other) {
+        return withSeparator(other.separator).withFirstHome(other.firstHome);
     }
 
     public Storage withRuns(List<Run> dealt) {
-        return new Storage(id, placement, shards, dealt, separator);
+        return new Storage(id, placement, shards, dealt, separator, firstHome);
     }
 
     public int shardsInRun(int run) {

@@ -26,6 +26,8 @@ public final class RecordCodec {
     /** In place of a storage's shards, which are a power of two. */
     private static final int SEPARATOR_FOLLOWS = 3;
 
+    private static final int HOME_FOLLOWS = 5;
+
     private RecordCodec() {}
 
     public static Out out() {
@@ -100,6 +102,9 @@ public final class RecordCodec {
         /** No storage has 0 shards, so a 0 in their place says that runs come first. */
         public Out storage(Storage value) {
             text(value.id()).text(value.placement());
+            if (!value.firstHome().isEmpty()) {
+                number(HOME_FOLLOWS).text(value.firstHome());
+            }
             if (!value.separator().isEmpty()) {
                 number(SEPARATOR_FOLLOWS).text(value.separator());
             }
@@ -181,16 +186,21 @@ public final class RecordCodec {
             String id = text();
             String placement = text();
             int shards = integer();
+            String home = "";
+            if (shards == HOME_FOLLOWS) {
+                home = text();
+                shards = integer();
+            }
             String separator = "";
             if (shards == SEPARATOR_FOLLOWS) {
                 separator = text();
                 shards = integer();
             }
             if (shards != 0) {
-                return new Storage(id, placement, shards).withSeparator(separator);
+                return new Storage(id, placement, shards, List.of(), separator, home);
             }
             List<Storage.Run> runs = runs();
-            return new Storage(id, placement, integer(), runs).withSeparator(separator);
+            return new Storage(id, placement, integer(), runs, separator, home);
         }
 
         public List<Storage.Run> runs() {

@@ -272,11 +272,9 @@ final class BatchOpExecutor {
     }
 
     private static Result failed(Problem problem) {
-        return new Result(
-                problem.status(),
-                json -> json.add("\"code\":")
-                        .addText(problem.code())
-                        .add(",\"detail\":")
-                        .addText(problem.getMessage()));
+        return new Result(problem.status(), json -> {
+            json.add("\"code\":").addText(problem.code()).add(",\"detail\":").addText(problem.getMessage());
+            problem.home().ifPresent(site -> json.add(",\"home\":").addText(site));
+        });
     }
 }

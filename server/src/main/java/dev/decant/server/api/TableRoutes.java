@@ -2,6 +2,7 @@ package dev.decant.server.api;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.decant.mover.config.Durations;
+import dev.decant.operations.tables.HomeCommands;
 import dev.decant.operations.tables.TableCommands;
 import dev.decant.operations.tables.TableRequest;
 import dev.decant.operations.tables.TableStatus;
@@ -21,11 +22,12 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, showing and deleting tables. */
-public record TableRoutes(TableCommands tables, Ports ports) implements RouteGroup {
+public record TableRoutes(TableCommands tables, HomeCommands homes, Ports ports) implements RouteGroup {
     private static final TablePrefixFilter LISTING = new TablePrefixFilter("tables");
     private static final Duration PATIENCE_FOR_SIZES = Duration.ofSeconds(3);
     private static final int SIZES_AT_ONCE = 32;
@@ -34,10 +36,19 @@ public record TableRoutes(TableCommands tables, Ports ports) implements RouteGro
             String placement,
             Integer shards,
             @Nullable String keySeparator,
-            @Nullable String versionFloor) {
+            @Nullable String versionFloor,
+            @Nullable String home) {
         Shape {
             if (placement == null || shards == null) {
                 throw new IllegalArgumentException("give both \"placement\" and \"shards\"");
+            }
+        }
+    }
+
+    record Home(String home) {
+        Home {
+            if (home == null) {
+                throw new IllegalArgumentException("give \"home\": the name of a site");
             }
         }
     }
@@ -49,7 +60,8 @@ public record TableRoutes(TableCommands tables, Ports ports) implements RouteGro
             List<Storage> storages,
             @Nullable MoveJson move,
             boolean neverServed,
-            @Nullable String keySeparator) {
+            @Nullable String keySeparator,
+            String home) {
         static TableJson of(TableStatus table, Grant reader) {
             MoveJson move = table.move().map(it -> MoveJson.of(it, reader)).orElse(null);
             return new TableJson(
@@ -59,7 +71,8 @@ public record TableRoutes(TableCommands tables, Ports ports) implements RouteGro
                     table.storages(),
                     move,
                     table.neverServed(),
-                    table.separator().isEmpty() ? null : table.separator());
+                    table.separator().isEmpty() ? null : table.separator(),
+                    table.home());
         }
     }
 
@@ -87,6 +100,9 @@ public record TableRoutes(TableCommands tables, Ports ports) implements RouteGro
                 .checkingPrefixItself();
         routes.get("/v1/tables/{table}", Role.READER, this::describe);
         routes.put("/v1/tables/{table}", Role.OPERATOR, this::create).withQuery("id");
+        routes.put("/v1/tables/{table}/home", Role.OPERATOR, this::giveHome)
+                .withQuery("id")
+                .actingOnEveryRepeat();
         routes.delete("/v1/tables/{table}", Role.OPERATOR, this::delete).withQuery("retain", "id");
         routes.get("/v1/tables/{table}/deleted", Role.OPERATOR, this::listDeleted);
     }
@@ -146,11 +162,19 @@ public record TableRoutes(TableCommands tables, Ports ports) implements RouteGro
                                         ? 0
                                         : InputValidation.version(shape.versionFloor())
                                                 .root()
-                                                .micros()),
+                                                .micros(),
+                                Optional.ofNullable(shape.home())),
                         call.idempotencyKey(),
                         call.grant().actor())
                 .thenApply(created ->
                         Reply.json(created.isNew() ? 202 : 200, TableJson.of(created.table(), call.grant())));
+    }
+
+    private CompletableFuture<Reply> giveHome(ApiCall call) {
+        return homes.give(
+                        InputValidation.table(call.table(), call.query("id")),
+                        call.body(Home.class).home())
+                .thenApply(table -> Reply.json(202, TableJson.of(table, call.grant())));
     }
 
     private CompletableFuture<Reply> delete(ApiCall call) {

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class Problem extends RuntimeException {
     private final int status;
     private final String code;
     private long retryAfterSeconds = 1;
+    private @Nullable String home;
 
     /** The code is stable, and the detail says what to change. */
     public Problem(int status, String code, @Nullable String detail) {
@@ -47,7 +49,9 @@ public final class Problem extends RuntimeException {
         } else if (failure instanceof Problem problem) {
             return problem;
         } else if (failure instanceof RequestRefused refusal) {
-            return new Problem(statusOf(refusal.kind()), refusal.code(), refusal.getMessage());
+            Problem refused = new Problem(statusOf(refusal.kind()), refusal.code(), refusal.getMessage());
+            refused.home = refusal.home().orElse(null);
+            return refused;
         } else if (failure instanceof Overloaded) {
             return overloaded(String.valueOf(failure.getMessage()));
         } else if (Unavailable.Reason.of(failure) == Unavailable.Reason.PENDING) {
@@ -86,6 +90,11 @@ public final class Problem extends RuntimeException {
         return code;
     }
 
+    /** See {@link RequestRefused#home}. */
+    public Optional<String> home() {
+        return Optional.ofNullable(home);
+    }
+
     public Reply reply() {
         return reply(Map.of());
     }
@@ -98,6 +107,7 @@ public final class Problem extends RuntimeException {
         body.put("status", status);
         body.put("code", code);
         body.put("detail", getMessage());
+        home().ifPresent(site -> body.put("home", site));
         body.putAll(extensions);
         Reply reply = Reply.of(status, "application/problem+json", Json.write(body));
         return switch (status) {

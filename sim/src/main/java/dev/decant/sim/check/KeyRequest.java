@@ -24,7 +24,8 @@ public final class KeyRequest {
         UNKNOWN,
         OK,
         CONDITION_FAILED,
-        NOT_FOUND
+        NOT_FOUND,
+        NOT_HOME
     }
 
     /** @param version and document are empty where the answer has none */
@@ -125,6 +126,10 @@ public final class KeyRequest {
 
     boolean is(Verb verb) {
         return wish.verb == verb;
+    }
+
+    boolean isConditional() {
+        return !wish.condition.equals(Condition.ALWAYS);
     }
 
     boolean isOk() {

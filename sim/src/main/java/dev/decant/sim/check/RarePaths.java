@@ -26,6 +26,7 @@ public final class RarePaths {
         List<String> paths = new ArrayList<>(List.of(
                 InvariantChecker.GHOST_PROMOTION,
                 FeedConsumer.FEED_CHECKED,
+                HomeChecks.JUDGED,
                 InvariantChecker.DELETED_TABLE_EXPORTED,
                 InvariantChecker.AGREEMENT_CHECKED));
 

@@ -80,6 +80,8 @@ public final class RoundHistory {
                             "its version has had another text");
                     checkContent(it, bases);
                 }
+            } else if (it.told.status() == Status.NOT_HOME) {
+                require(it.isConditional(), it, "it has no condition");
             } else {
                 checkRefusal(it, before);
             }
@@ -127,6 +129,60 @@ public final class RoundHistory {
                                 again));
             }
         }
+    }
+
+    /** For a table that had its home before the first request, in a cluster that has retired no site. */
+    public int checkAcrossSites() {
+        return checkAcrossSites(Long.MIN_VALUE, Long.MAX_VALUE, (winner, it, witness) -> true);
+    }
+
+    /** Whether a conditional request must have met a winner, given an answer that showed that winner's write or a later one. */
+    interface Owing {
+        boolean test(KeyRequest winner, KeyRequest it, KeyRequest witness);
+    }
+
+    /**
+     * Once a table shows a home, a conditional write is held to the conditional writes of all sites as it is to those of its own. Gives
+     * the number that were judged.
+     *
+     * @param untilNanos the answers from then on are passed over
+     */
+    int checkAcrossSites(long homedSince, long untilNanos, Owing owing) {
+        List<KeyRequest> answered =
+                all.stream().filter(it -> it.ended < untilNanos).toList();
+        List<KeyRequest> winners =
+                answered.stream().filter(it -> it.isConditional() && it.isOk()).toList();
+        Map<KeyRequest, List<KeyRequest>> witnesses = new HashMap<>();
+        winners.forEach(winner -> witnesses.put(
+                winner,
+                answered.stream()
+                        .filter(it -> it.id == winner.id
+                                || (it.is(Verb.GET) && it.isOk() && it.shown().covers(winner.shown())))
+                        .toList()));
+        List<KeyRequest> judged = answered.stream()
+                .filter(it -> it.isConditional() && it.began > homedSince && it.told.status() != Status.NOT_HOME)
+                .toList();
+        for (KeyRequest it : judged) {
+            List<KeyRequest> rivals = winners.stream()
+                    .filter(winner -> winner.id != it.id
+                            && witnesses.getOrDefault(winner, List.of()).stream()
+                                    .anyMatch(witness -> owing.test(winner, it, witness)))
+                    .toList();
+            List<KeyRequest> before =
+                    rivals.stream().filter(rival -> rival.ended < it.began).toList();
+            if (it.isOk()) {
+                rivals.forEach(rival -> require(
+                        it.expected().isEmpty() || !it.expected().equals(rival.expected()),
+                        it,
+                        "%s has won from the same version",
+                        rival));
+                checkOrder(it, before);
+                checkWinner(it, rivals, before);
+            } else {
+                checkRefusal(it, before);
+            }
+        }
+        return judged.size();
     }
 
     /** Once the sites agree, a read has all that any of them acknowledged before it. */

@@ -8,6 +8,7 @@ import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ public final class Guests {
     private final Map<Long, List<String>> only = new TreeMap<>();
     private final List<Charter.Fence> fences = new ArrayList<>();
     private final List<Consumer<Trio>> listeners = new ArrayList<>();
+
+    private final Map<Charter.Fence, Long> fencedAt = new LinkedHashMap<>();
 
     Guests(SimulatedStore store) {
         this.store = store;
@@ -49,6 +52,28 @@ public final class Guests {
                 .filter(it -> !isFenced(guest, it))
                 .orElse(guest);
         return store.trios().of(group, store.sites().indexOf(host));
+    }
+
+    /** Before then no site has done without another. */
+    public long firstFenceNanos() {
+        return fencedAt.values().stream().findFirst().orElse(Long.MAX_VALUE);
+    }
+
+    /** The site whose replicas of the storage this one uses until a retirement. */
+    public int firstHostOf(Storage storage, int site) {
+        long group = Shard.of(storage, 0).group();
+        return isGuest(group, site)
+                ? store.sites().indexOf(requireNonNull(only.get(group)).get(0))
+                : site;
+    }
+
+    /** Whether no fence ran between any two of these sites by then. */
+    public boolean wereTogether(Collection<Integer> sites, long nanos) {
+        List<String> names = sites.stream().map(store.sites()::get).toList();
+        return fencedAt.entrySet().stream()
+                .filter(it -> it.getValue() <= nanos)
+                .map(it -> it.getKey().sites())
+                .allMatch(behind -> behind.containsAll(names) || names.stream().noneMatch(behind::contains));
     }
 
     /** The sites that use the trio, its own among them. */
@@ -92,6 +117,7 @@ public final class Guests {
                         .forEach(site -> before.put(store.trios().of(group, site), usedBy(group, site)));
             }
             fences.add(fence);
+            fencedAt.put(fence, store.timeline().now());
             before.forEach((guest, host) -> {
                 if (!usedBy(guest.group(), guest.site()).equals(host)) {
                     listeners.forEach(it -> it.accept(guest));

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Clients that read a document, and then race each other to change it, mostly within one site. */
+/** Clients that read a document, and then race each other to change it, mostly within one site, and sometimes across sites. */
 final class RoundTraffic {
     /** The last has a prefix, so that its hash depends on its table. */
     private static final List<Key> KEYS = List.of(RoundClient.key("lasting"), RoundClient.key("p/k-fleeting"));
@@ -27,6 +27,7 @@ final class RoundTraffic {
     private final List<String> tables;
     private final Predicate<String> mayFail;
     private final long meanGapNanos;
+    private final double abroad;
     private boolean isOver;
 
     RoundTraffic(Deployment deployment, RoundClient client, List<String> tables, Predicate<String> mayFail) {
@@ -36,6 +37,7 @@ final class RoundTraffic {
         this.mayFail = mayFail;
         random = deployment.world().random();
         meanGapNanos = random.oneOf(200, 500, 2_000) * 1_000_000L;
+        abroad = random.oneOf(0.0, 0.4);
         isOver = random.chance(0.5);
     }
 
@@ -78,7 +80,8 @@ final class RoundTraffic {
     }
 
     private void write(SimulatedProcess<ServerRole> reader, String table, Key key, Wish wish, KeyRequest.Told read) {
-        List<SimulatedProcess<ServerRole>> servers = deployment.serversOf(reader.site());
+        List<SimulatedProcess<ServerRole>> servers = deployment.serversOf(
+                random.chance(abroad) ? random.pick(deployment.servers()).site() : reader.site());
         if (random.chance(0.4)) {
             SimulatedProcess<ServerRole> server = random.pick(servers);
             Predicate<KeyRequest.Told> hasFailed = told -> told.status() == KeyRequest.Status.UNKNOWN

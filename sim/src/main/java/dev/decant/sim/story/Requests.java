@@ -53,6 +53,8 @@ final class Requests {
             "create",
             "drop",
             "table",
+            "home",
+            "give-home",
             "move",
             "cancel",
             "promote",
@@ -176,7 +178,8 @@ final class Requests {
                                         placementIn(words),
                                         shardsIn(words),
                                         words.option("separator").orElse(""),
-                                        0),
+                                        0,
+                                        words.option("home")),
                                 words.option("key"),
                                 BY));
             case "hold-site" -> ok(role.background().hold(StoryCommand.duration(words.word(1))));
@@ -214,6 +217,12 @@ final class Requests {
             case "sites" -> CompletableFuture.completedFuture(describe(role.sites()));
             case "drop" -> ok(role.tables().delete(tableIn(words), retain, words.option("key"), BY));
             case "table" -> role.tables().describe(TABLE).thenApply(Requests::describe);
+            case "home" ->
+                role.tables()
+                        .describe(TABLE)
+                        .thenApply(
+                                it -> stage.client().rounds().homes().shown(it).home());
+            case "give-home" -> ok(role.homes().give(TableRef.named(TABLE), words.word(1)));
             case "tables" ->
                 role.tables().list("", "", 10).thenApply(page -> page.items().size() + " listed");
             case "move" -> {

@@ -53,6 +53,7 @@ final class RoundCommands {
             case OK -> told.document().isEmpty() ? "ok" : told.document();
             case NOT_FOUND -> "not found";
             case CONDITION_FAILED -> "refused: condition-failed";
+            case NOT_HOME -> "refused: not-home";
             case UNKNOWN -> told.document().isEmpty() ? "failed: outcome unknown" : "refused: " + told.document();
         };
     }

@@ -139,6 +139,7 @@ public final class Story {
             case "document" -> ending.eventually("P1", () -> unread(words.word(2), words.word(3)));
             case "site" -> ending.eventually("P4", ending::unjoined);
             case "table" -> ending.eventually("P4", this::unready);
+            case "new-home" -> ending.eventually("home", () -> otherHome(words.word(2)));
             case "agreement" -> ending.eventually("P3", ending::disagreement);
             default -> ending.eventually("P4", () -> shortOf(words));
         }
@@ -163,6 +164,11 @@ public final class Story {
             }
         }
         return "";
+    }
+
+    private String otherHome(String site) {
+        String shown = world.await(requests.run(StoryCommand.of("home at " + site + "-s1")));
+        return shown.equals(site) ? "" : site + " shows the home " + shown;
     }
 
     private String unread(String key, String document) {

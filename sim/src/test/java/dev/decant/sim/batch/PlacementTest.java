@@ -71,7 +71,9 @@ class PlacementTest {
                 rank,
                 first.kind(),
                 Optional.empty(),
-                Optional.of(rank.newStorage("hot", 1).spreadOver(world.nodes().groupsOf("hot"))),
+                Optional.of(rank.newStorage("hot", 1)
+                        .spreadOver(world.nodes().groupsOf("hot"))
+                        .like(first.target().orElseThrow())),
                 first.terms(),
                 first.origin());
         world.await(access.factWriter().place("t", new Fact.Reached(rival, Step.MIRRORING)));

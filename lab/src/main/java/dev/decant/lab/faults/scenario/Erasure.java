@@ -15,6 +15,7 @@ import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Move;
 import dev.decant.lab.load.Op;
 import dev.decant.lab.load.SiteConnections;
+import dev.decant.protocol.catalog.TableHome;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ public final class Erasure {
 
     public static void run(ScenarioRun run) {
         try (Load load = run.besides("secrets", List.of(new Table(TABLE, "cold", 4, KEYS)))) {
+            load.home(TableHome.ANY);
             load.createTables();
             try {
                 new Erasure(run, load).play();

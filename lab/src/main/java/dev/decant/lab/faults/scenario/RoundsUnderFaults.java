@@ -7,6 +7,9 @@ import dev.decant.lab.faults.ScenarioTable;
 import dev.decant.lab.history.Table;
 import dev.decant.lab.load.Load;
 import dev.decant.lab.load.Move;
+import dev.decant.lab.load.RoundClients;
+import dev.decant.lab.load.TargetServers;
+import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.rounds.Condition;
 import dev.decant.sim.check.KeyRequest;
 import dev.decant.sim.check.KeyRequest.Status;
@@ -17,7 +20,6 @@ import java.util.function.Consumer;
 
 /** Conditional writes, patches and expiry, through a cancel, a move and a rollback, while servers, nodes and disks fail. */
 public final class RoundsUnderFaults {
-    private static final String TABLE = "rounds-raced";
     private static final String SESSION = "session";
     private static final Duration SESSION_TTL = Duration.ofSeconds(25);
 
@@ -33,10 +35,22 @@ public final class RoundsUnderFaults {
         this.site = run.sites().get(0);
     }
 
-    public static void run(ScenarioRun run) {
-        try (Load load = run.besides("raced", List.of(new Table(TABLE, "hot", 4, 1)))) {
+    /** Every site decides for itself. */
+    public static void inEverySite(ScenarioRun run) {
+        run(run, "rounds-raced", TableHome.ANY);
+    }
+
+    /** The site that meets the faults is the table's home. */
+    public static void atHome(ScenarioRun run) {
+        run(run, "home-raced", run.sites().get(0));
+    }
+
+    private static void run(ScenarioRun run, String name, String home) {
+        try (Load load = run.besides("raced", List.of(new Table(name, "hot", 4, 1)))) {
+            load.home(home);
             load.createTables();
-            RoundClients clients = new RoundClients(run, TABLE);
+            TargetServers servers = TargetServers.read(run.cluster().dir().resolve("cluster.json"));
+            RoundClients clients = new RoundClients(servers, run.sites(), name, home, run.random());
             RoundsUnderFaults script = new RoundsUnderFaults(run, run.subjectOf(load), clients);
             try (clients) {
                 script.play();
@@ -44,7 +58,7 @@ public final class RoundsUnderFaults {
             run.await("the session to expire", () -> script.readSession() == Status.NOT_FOUND);
             load.repair();
             run.note("%,d answers kept the rules of conditions, patches and expiry; %,d tries got none"
-                    .formatted(clients.settleAndCheck(), clients.unanswered()));
+                    .formatted(clients.settleAndCheck(run::await), clients.unanswered()));
         }
     }
 

@@ -1,11 +1,10 @@
-package dev.decant.lab.faults.scenario;
+package dev.decant.lab.load;
 
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.decant.lab.faults.ScenarioRun;
-import dev.decant.lab.load.RetryingCalls;
-import dev.decant.lab.load.TargetServers;
+import dev.decant.client.TrustedCertificates;
+import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.rounds.Condition;
 import dev.decant.sim.check.KeyRequest;
 import dev.decant.sim.check.KeyRequest.Status;
@@ -20,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,13 +29,15 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Clients in every site that race each other with conditional writes, patches and documents that expire, and record all answers. */
-final class RoundClients implements AutoCloseable {
+public final class RoundClients implements AutoCloseable {
     private static final int CLIENTS_PER_SITE = 6;
     private static final int KEYS_AT_ONCE = 3;
 
@@ -46,33 +48,51 @@ final class RoundClients implements AutoCloseable {
     private static final Duration TTL = Duration.ofSeconds(2);
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private final ScenarioRun run;
+    private final HttpClient http;
+    private final List<String> sites;
+    private final RandomGenerator seeds;
     private final TargetServers servers;
     private final String table;
+    private final String home;
     private final Map<String, RoundHistory> histories = new ConcurrentSkipListMap<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
     private final AtomicLong writes = new AtomicLong();
     private final AtomicLong unanswered = new AtomicLong();
     private volatile boolean isOver;
 
-    RoundClients(ScenarioRun run, String table) {
-        this.run = run;
+    /** @param home the table's: a site, which must stay its home, or "any" */
+    public RoundClients(TargetServers servers, List<String> sites, String table, String home, RandomGenerator seeds) {
+        this.servers = servers;
+        this.sites = sites;
         this.table = table;
-        this.servers = TargetServers.read(run.cluster().dir().resolve("cluster.json"));
-        for (int i = 0; i < CLIENTS_PER_SITE * run.sites().size(); i++) {
-            int site = i % run.sites().size();
-            RandomGenerator random = new SplittableRandom(run.random().nextLong());
+        this.home = home;
+        this.seeds = seeds;
+        this.http = connectingTo(servers);
+        for (int i = 0; i < CLIENTS_PER_SITE * sites.size(); i++) {
+            int site = i % sites.size();
+            RandomGenerator random = new SplittableRandom(seeds.nextLong());
             clients.add(CompletableFuture.runAsync(() -> race(site, random), task -> new Thread(task).start()));
         }
     }
 
-    long writes() {
+    private static HttpClient connectingTo(TargetServers servers) {
+        HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        try {
+            return servers.ca().isEmpty()
+                    ? http.build()
+                    : http.sslContext(TrustedCertificates.only(
+                                    Path.of(servers.ca().get())))
+                            .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public long writes() {
         return writes.get();
     }
 
-    long unanswered() {
+    public long unanswered() {
         return unanswered.get();
     }
 
@@ -90,14 +110,14 @@ final class RoundClients implements AutoCloseable {
         }
     }
 
-    KeyRequest read(int site, String key, RandomGenerator random) {
+    public KeyRequest read(int site, String key, RandomGenerator random) {
         KeyRequest request = begin(site, key, Wish.GET);
-        send(site, random, "docs/" + key, HttpRequest.newBuilder()).ifPresent(answer -> hear(request, answer));
+        send(site, random, "docs/" + key, HttpRequest.newBuilder()).ifPresent(answer -> hear(site, request, answer));
         return request;
     }
 
     /** Most take a reservation, and try until they are answered. Some then try once more. */
-    KeyRequest write(int site, String key, Wish wish, RandomGenerator random) {
+    public KeyRequest write(int site, String key, Wish wish, RandomGenerator random) {
         writes.incrementAndGet();
         KeyRequest request = begin(site, key, wish);
         Optional<String> reservation = random.nextInt(4) == 0
@@ -124,7 +144,7 @@ final class RoundClients implements AutoCloseable {
         for (int left = reservation.isPresent() ? MOST_TRIES : 1;
                 left > 0 && (request.told().status() == Status.UNKNOWN || random.nextInt(5) == 0);
                 left--) {
-            send(site, random, "docs/" + key + query, call).ifPresent(answer -> hear(request, answer));
+            send(site, random, "docs/" + key + query, call).ifPresent(answer -> hear(site, request, answer));
         }
         return request;
     }
@@ -135,7 +155,7 @@ final class RoundClients implements AutoCloseable {
                 .begin(site, wish, System.nanoTime());
     }
 
-    private void hear(KeyRequest request, HttpResponse<String> answer) {
+    private void hear(int site, KeyRequest request, HttpResponse<String> answer) {
         if (isPending(answer)) {
             request.hearPending(Optional.empty(), System.nanoTime());
             return;
@@ -148,15 +168,27 @@ final class RoundClients implements AutoCloseable {
                                 .orElseGet(() -> new Told(Status.OK, field(answer, "version"), ""));
                     case "condition-failed" -> Told.of(Status.CONDITION_FAILED);
                     case "document-not-found" -> Told.of(Status.NOT_FOUND);
+                    case "not-home" -> Told.of(Status.NOT_HOME);
                     default -> throw new Violation("rounds", "%s got %s", request, answer.body());
                 };
+        boolean belongsElsewhere = hasHome()
+                && !sites.get(site).equals(home)
+                && !request.wish().condition().equals(Condition.ALWAYS);
+        if (belongsElsewhere != (told.status() == Status.NOT_HOME)
+                || (belongsElsewhere && !field(answer, "home").equals(home))) {
+            throw new Violation("home", "the home is %s, but %s got %s", home, request, answer.body());
+        }
         request.hear(told, System.nanoTime());
+    }
+
+    private boolean hasHome() {
+        return !home.equals(TableHome.ANY);
     }
 
     /** Empty if nothing is known of the outcome. */
     private Optional<HttpResponse<String>> send(
             int site, RandomGenerator random, String path, HttpRequest.Builder call) {
-        List<URI> own = requireNonNull(servers.servers().get(run.sites().get(site)));
+        List<URI> own = requireNonNull(servers.servers().get(sites.get(site)));
         HttpRequest request = call.uri(own.get(random.nextInt(own.size())).resolve("/v1/tables/" + table + "/" + path))
                 .setHeader("Authorization", "Bearer " + servers.token())
                 .timeout(Duration.ofSeconds(4))
@@ -184,21 +216,27 @@ final class RoundClients implements AutoCloseable {
         }
     }
 
-    /** Waits until all sites show the same of each key, holds the whole record to the rules, and says how many answers that was. */
-    int settleAndCheck() {
+    /**
+     * Waits until all sites show the same of each key, holds the whole record to the rules, and says how many answers that was.
+     *
+     * @param await waits until what it is given is true, and throws with those words if that takes too long
+     */
+    public int settleAndCheck(BiConsumer<String, BooleanSupplier> await) {
         int answers = 0;
         for (Map.Entry<String, RoundHistory> it : histories.entrySet()) {
             List<KeyRequest> reads = new ArrayList<>();
-            run.await("the sites to agree on " + it.getKey(), () -> {
+            await.accept("the sites to agree on " + it.getKey(), () -> {
                 reads.clear();
-                IntStream.range(0, run.sites().size())
-                        .forEach(site -> reads.add(read(site, it.getKey(), run.random())));
+                IntStream.range(0, sites.size()).forEach(site -> reads.add(read(site, it.getKey(), seeds)));
                 return reads.stream()
                         .allMatch(read -> read.told().status() != Status.UNKNOWN
                                 && read.told().equals(reads.get(0).told()));
             });
             it.getValue().checkSettled(reads.get(0));
             answers += it.getValue().check(Long.MAX_VALUE);
+            if (hasHome()) {
+                it.getValue().checkAcrossSites();
+            }
         }
         return answers;
     }

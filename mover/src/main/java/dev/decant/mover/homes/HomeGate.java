@@ -1,0 +1,117 @@
+package dev.decant.mover.homes;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.catalog.TableHome;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.SharedRounds;
+import dev.decant.store.catalog.StoreClient;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A server's views for rounds, which let a condition be decided only in its table's home. */
+public final class HomeGate implements TableViews {
+    private final TableViews views;
+    private final Settings settings;
+    private final GuestHome guest;
+    private final SharedRounds<String, String, Void> looks;
+
+    /** @param look reads a table's facts, and has the server forget its view if they give another */
+    public HomeGate(
+            TableViews views, Settings settings, StoreClient store, Function<String, CompletableFuture<Void>> look) {
+        this.views = views;
+        this.settings = settings;
+        this.guest = new GuestHome(store.directory(), settings.site());
+        this.looks = new SharedRounds<>(Integer.MAX_VALUE, (table, asked) -> look.apply(table));
+    }
+
+    @Override
+    public CompletableFuture<Held> hold(TableRef table) {
+        return views.hold(table);
+    }
+
+    @Override
+    public Version marked(Version turn) {
+        return views.marked(turn);
+    }
+
+    /** No handshake tells the servers that a home has opened. So one that would answer "not yet" first reads the facts again. */
+    @Override
+    public CompletableFuture<Held> holdToDecide(TableRef table, boolean isReserved) {
+        return hold(table)
+                .thenCompose(held -> objectionTo(held.view())
+                        .thenCompose(objection -> objection.orElse(null) instanceof Unavailable
+                                ? looks.join(table.name(), table.name())
+                                        .thenCompose(looked -> hold(table))
+                                        .thenCompose(fresh -> objectionTo(fresh.view())
+                                                .thenApply(again -> unlessObjected(fresh, again, isReserved)))
+                                : CompletableFuture.completedFuture(unlessObjected(held, objection, isReserved))));
+    }
+
+    /** A try whose reservation this site may have ruled on is refused only by a round, as all tries must get the same answer. */
+    private Held unlessObjected(Held held, Optional<RuntimeException> objection, boolean isReserved) {
+        boolean mayHaveRuled = isReserved && held.view().home().mayHaveDecided(settings.site());
+        if (objection.isPresent() && !(mayHaveRuled && objection.get() instanceof RequestRefused)) {
+            throw objection.get();
+        }
+        return held;
+    }
+
+    @Override
+    public CompletableFuture<Optional<RuntimeException>> objectionTo(TableView view) {
+        TableHome home = view.home();
+        String site = home.latest().site();
+        if (site.isEmpty() || !Safeguard.ONLY_HOME_DECIDES.holds()) {
+            return objecting(null);
+        }
+        if (!site.equals(settings.site()) && leaving().contains(site)) {
+            return objecting(notYet("a successor of " + site + ", the table's retired home"));
+        }
+        if (!home.isDeciding()) {
+            List<String> awaited = home.awaited(settings.sites());
+            return objecting(notYet(
+                    awaited.isEmpty()
+                            ? site + ", the table's new home, to take what the other sites have"
+                            : String.join(", ", awaited) + " to yield to " + site + ", the table's new home"));
+        }
+        return site.equals(settings.site()) ? objectionAtHome(view) : objecting(RequestRefused.notHome(site));
+    }
+
+    /**
+     * A guest turns to its next host only a lease after its site has agreed to retire the last. So if the rows came from the next,
+     * a list of the sites that is no older than a lease shows that agreement.
+     */
+    private CompletableFuture<Optional<RuntimeException>> objectionAtHome(TableView view) {
+        return guest.hostsOf(view.live())
+                .thenCompose(
+                        hosts -> hosts.isEmpty() || !Safeguard.GUEST_HOME_CATCHES_UP.holds()
+                                ? objecting(null)
+                                : settings.ensureSites()
+                                        .thenCompose(
+                                                sure -> objecting(
+                                                        view.home().hasOutlived(GuestHome.lost(hosts, leaving()))
+                                                                ? null
+                                                                : notYet(
+                                                                        "the table's home to take what the other sites have from its retired host"))));
+    }
+
+    private List<String> leaving() {
+        return settings.siteRegistry().facts().leaving();
+    }
+
+    private static Unavailable notYet(String awaited) {
+        return new Unavailable("conditions wait for " + awaited);
+    }
+
+    private static CompletableFuture<Optional<RuntimeException>> objecting(@Nullable RuntimeException objection) {
+        return CompletableFuture.completedFuture(Optional.ofNullable(objection));
+    }
+}

@@ -1,0 +1,154 @@
+package dev.decant.mover.homes;
+
+import dev.decant.mover.agreement.BarrierRepair;
+import dev.decant.mover.catalog.CatalogIndexes;
+import dev.decant.mover.config.Limits;
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.membership.MoverMembership;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.documents.TableViews;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.rounds.Rounds;
+import dev.decant.protocol.support.Async;
+import dev.decant.protocol.support.ConcurrencyLimiter;
+import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.catalog.StoreClient;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the tables whose home needs a mover, and takes each through its {@link HomeChange}. It finds them in the index of claims, by a
+ * scan of all tables after a retirement, and among the facts that this mover reads for other work.
+ */
+public final class HomeKeeper {
+    private static final int TABLES_AT_ONCE = 256;
+
+    private final Ports ports;
+    private final Settings settings;
+    private final MoverMembership membership;
+    private final HomeChange.Setting setting;
+    private final PeriodicTask stepping;
+    private final PeriodicTask scanning;
+    private final ConcurrencyLimiter places = new ConcurrencyLimiter(() -> TABLES_AT_ONCE);
+    private final Map<String, HomeChange> due = new LinkedHashMap<>();
+    private final Set<String> underWay = new HashSet<>();
+
+    /** The sites that were retired when the last scan began, unless that has failed or the movers have changed since. */
+    private List<String> scannedAfter = List.of();
+
+    /** @param handshake ends once every server of this site goes by facts of the table that it has read after the call */
+    public HomeKeeper(
+            Ports ports,
+            Settings settings,
+            MoverMembership membership,
+            StoreClient store,
+            Function<String, CompletableFuture<Void>> handshake,
+            Supplier<BarrierRepair> repairs) {
+        this.ports = ports;
+        this.settings = settings;
+        this.membership = membership;
+        Limits limits = settings.limits();
+        Catalog catalog = new Catalog(ports, limits);
+        this.setting = new HomeChange.Setting(
+                ports,
+                settings,
+                new HomeClaims(ports, limits, catalog),
+                new GuestHome(store.directory(), settings.site()),
+                new Rounds(ports, limits, store.ballots(), TableViews.byReading(catalog::load, settings.site())),
+                handshake,
+                repairs);
+        this.stepping = new PeriodicTask(ports, limits::lately, this::step);
+        this.scanning = new PeriodicTask(ports, limits::lately, this::scan);
+        membership.onChange(() -> scannedAfter = List.of());
+    }
+
+    public List<PeriodicTask> routines() {
+        return List.of(stepping, scanning);
+    }
+
+    public void notice(TableFacts facts) {
+        Async.detach(takeUpIfDue(facts));
+    }
+
+    private CompletableFuture<Void> takeUpIfDue(TableFacts facts) {
+        return HomeChange.isDue(setting, facts).thenAccept(isDue -> {
+            if (isDue && membership.owns(facts.table()) && !due.containsKey(facts.table())) {
+                takeUp(facts.table());
+                stepping.hurry();
+            }
+        });
+    }
+
+    private void takeUp(String table) {
+        due.computeIfAbsent(table, first -> new HomeChange(setting, table));
+    }
+
+    /** It only begins the steps, so that a table which waits holds up no other. */
+    private CompletableFuture<Void> step() {
+        return setting.claims().open().thenAccept(entries -> {
+            Map<String, List<HomeClaims.Entry>> listed = entries.stream()
+                    .collect(Collectors.groupingBy(HomeClaims.Entry::table, LinkedHashMap::new, Collectors.toList()));
+            listed.keySet().forEach(this::takeUp);
+            due.keySet().removeIf(table -> !membership.owns(table));
+            new LinkedHashMap<>(due).forEach((table, change) -> {
+                if (underWay.add(table)) {
+                    advance(table, change, listed.getOrDefault(table, List.of()));
+                }
+            });
+        });
+    }
+
+    private void advance(String table, HomeChange change, List<HomeClaims.Entry> listed) {
+        List<String> retired = settings.retiredSites();
+        Async.whenEnded(
+                places.pass(
+                        () -> stepping.isStarted() ? change.advance(listed) : CompletableFuture.completedFuture(false)),
+                (mayHaveMore, failure) -> {
+                    underWay.remove(table);
+                    if (failure != null) {
+                        PeriodicTask.reportIfBug(ports, table, failure);
+                    } else if (!mayHaveMore && retired.equals(settings.retiredSites())) {
+                        // After a further retirement, its scan may have found the table taken up already.
+                        due.remove(table);
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> scan() {
+        if (scannedAfter.equals(settings.retiredSites())) {
+            return Async.done();
+        }
+        scannedAfter = settings.retiredSites();
+        return MetadataReads.walk(
+                        (from, limit) -> ports.metadata().read(CatalogIndexes.DIRECTORY, from, limit),
+                        "",
+                        settings.limits().partitionPageLines(),
+                        page -> Async.forEach(page, settings.limits().catalogCalls(), row -> look(row.key()))
+                                .thenApply(looked -> scanning.isStarted()))
+                .whenComplete((walked, failure) -> scannedAfter = failure == null ? scannedAfter : List.of());
+    }
+
+    /** A table whose facts cannot be read now is tried again by itself. */
+    private CompletableFuture<Void> look(String table) {
+        return !membership.owns(table)
+                ? Async.done()
+                : setting.claims()
+                        .catalog()
+                        .load(table)
+                        .thenCompose(this::takeUpIfDue)
+                        .exceptionally(failure -> {
+                            PeriodicTask.reportIfBug(ports, table, failure);
+                            takeUp(table);
+                            return null;
+                        });
+    }
+}
