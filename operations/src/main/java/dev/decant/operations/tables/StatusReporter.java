@@ -20,7 +20,6 @@ import dev.decant.protocol.move.MoveStateMachine;
 import dev.decant.protocol.move.NextAction;
 import dev.decant.protocol.move.StepExecutor;
 import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.sites.SiteFact;
@@ -141,16 +140,22 @@ final class StatusReporter {
                         .formatted(it.storage(), table, it.by().moveId()));
     }
 
-    /** A storage's id names the order that made it, and that order is filed in every site before any prunes it. */
+    /**
+     * A storage's id names the order that made it. That order is among the facts until it has been filed in every site. Should the
+     * catalog have lost both, the move's own word stands, since a table's status must not fail for good.
+     */
     private CompletableFuture<MoveStatus> withTrueSource(TableFacts facts, OrderState move, MoveStatus status) {
         Optional<String> left = copyLeftBy(facts, move, status.from());
         if (left.isEmpty()) {
             return CompletableFuture.completedFuture(status);
         }
         String maker = OrderRank.makerOf(left.get());
-        return history.find(facts.table(), maker)
-                .thenApply(filed -> status.from(filed.flatMap(it -> it.order().target())
-                        .orElseThrow(() -> new Unavailable("the catalog lacks the record of move " + maker))));
+        Optional<OrderState> known =
+                facts.orders().filter(it -> it.order().moveId().equals(maker)).findFirst();
+        return (known.isPresent() ? CompletableFuture.completedFuture(known) : history.find(facts.table(), maker))
+                .thenApply(found -> found.flatMap(it -> it.order().target())
+                        .map(status::from)
+                        .orElse(status));
     }
 
     /** From the facts alone. */
