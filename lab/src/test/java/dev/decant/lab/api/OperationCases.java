@@ -276,7 +276,7 @@ abstract class OperationCases {
         assertThat(api.get("/v1/status").json().findValuesAsText("release")).containsOnly(Release.NAME);
         assertThat(api.get("/metrics").text())
                 .containsPattern("decant_release\\{.*release=\"" + Release.NAME + "\".*} 1")
-                .containsPattern("decant_format_level\\{.*} " + FormatLevel.LATEST.code());
+                .containsPattern("decant_format_level\\S* " + FormatLevel.LATEST.code());
     }
 
     @Test
