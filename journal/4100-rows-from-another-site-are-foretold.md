@@ -15,9 +15,17 @@ Only the first and the last were built.
 
 **A notice must not outlive its use.** The replica may fail to store the rows, and the sender's disk may be lost before its neighbours have followed it. Then nobody ever covers the notice. So a neighbour that still lacks a notice's positions after a few seconds takes all that the teller has, and drops it. The story `a-notice-of-rows-that-never-came-is-dropped` fails without that.
 
-**A wrong guess.** At first a replica whose neighbours were both away took no rows at all, as in the prototype. `JoiningTest` showed what that gives up: a lone replica can hold the last copy of a write whose own two disks are lost. And refusing the row helps nobody, as the site with the old disks then serves without it too, and for good. So after 5 s without either neighbour, the replica stores rows unannounced.
+**A wrong guess.** At first a replica whose neighbours were both away took no rows at all, as in the prototype. `JoiningTest` showed what that gives up: a lone replica can hold the last copy of a write whose own two disks are lost. And refusing the row helps nobody, as the site with the old disks then serves without it too, and for good. So after 5 s without either neighbour, the replica stores rows unannounced. Those 5 s were first counted from the first notice that failed, which still lost a write that came just before its site died. They now count from when the neighbours' streams ended.
 
-**What it costs.** COSTS
+**What it costs.** Measured once, on four real sites of three nodes at 1,000 requests a second, switching between the three ways on one warm cluster, with four windows of 16 s each. The figure is the nodes' CPU without their compilers.
+
+| notices | ms of CPU a second |
+| --- | --- |
+| none | 2,576 (2,541 to 2,595) |
+| with a sync that is made anyway | 2,614 (2,568 to 2,651): 1.5% more |
+| with a sync at once | 2,639 (2,595 to 2,676): 2.4% more |
+
+All processes shared four cores, which were nearly full, so batches grew to absorb work and these differences are lower bounds. Counted from the code, the cost is at most ten small calls a second for each group and other site, whatever the rate of requests. No request waits for a notice. Each step of a move waits one more local round trip and sync in each site that its fact reaches.
 
 One new wait remains. If a sender loses its disk before its neighbours have followed it, one of them reboots, and the replica that was just taking its rows is silent, the join waits for that replica. The rebooted disk may be an old one, and nothing else can tell.
 

@@ -19,7 +19,7 @@ The first was built, and the last. The others are argued.
 
 **A wrong guess.** Asking every unsure replica last looked free. But beside a dead neighbour it stays unsure, and reads would then have begun with the dead one. It is now passed over only when the other two have really answered.
 
-**What it costs.** A request without faults pays two comparisons in each poll, and one in each answer. A move pays nothing. That is counted from the code. The roll call stays, since a resumed replica gives positions of its log to other rows, and is rebuilt once a witness shows that.
+**What it costs.** A request without faults pays two comparisons in each poll, and one in each answer. A move pays nothing. That is counted from the code. On real processes at 250 requests a second, no request failed and no replica joined when all three of a site were paused for 2 s, then two in turn, and the clocks of the running two were set 90 s apart. No real machine was resumed. The roll call stays, since a resumed replica gives positions of its log to other rows, and is rebuilt once a witness shows that.
 
 ## What no protocol can prevent
 

@@ -27,7 +27,7 @@ final class Foretelling {
     /** The seat that answered last. It is asked first, so that a silent neighbour delays only one notice. */
     private int quickSeat = -1;
 
-    /** When a notice first reached neither neighbour, unless one has answered since. */
+    /** Since when neither neighbour has sent a stream, or answered a notice. */
     private OptionalLong aloneSince = OptionalLong.empty();
 
     /**
@@ -55,6 +55,11 @@ final class Foretelling {
         return stored;
     }
 
+    /** The first stream from a neighbour has begun to flow, or the last has ceased to. */
+    void hearsNeighbours(boolean hearsAny, long nanos) {
+        aloneSince = hearsAny ? OptionalLong.empty() : OptionalLong.of(aloneSince.orElse(nanos));
+    }
+
     CompletableFuture<Void> storesUnderWay() {
         return stores;
     }
@@ -72,24 +77,34 @@ final class Foretelling {
                 .thenCompose(waited -> told.isDone()
                         ? Async.done()
                         : CompletableFuture.allOf(first, ask(core, neighbours.get(1), request, told))
-                                .thenRun(() -> endAlone(core, told))));
+                                .thenRun(() -> reachedNeither(core, told))));
+        if (isAlone(core)) {
+            // Calls to paused neighbours would only time out.
+            core.after(core.limits().retryAfter(), () -> told.complete(null));
+        }
         return told;
+    }
+
+    private void reachedNeither(Core core, CompletableFuture<Void> told) {
+        if (told.isDone()) {
+            return;
+        }
+        aloneSince = OptionalLong.of(aloneSince.orElse(core.nanos()));
+        if (isAlone(core)) {
+            told.complete(null);
+        } else {
+            told.completeExceptionally(new Unavailable("neither of its neighbours answers"));
+        }
     }
 
     /**
      * A replica whose neighbours stay away stores the rows all the same. To refuse them would not help old disks to find them, and
      * would leave a write with one copy less.
      */
-    private void endAlone(Core core, CompletableFuture<Void> told) {
-        if (told.isDone()) {
-            return;
-        }
-        aloneSince = OptionalLong.of(aloneSince.orElse(core.nanos()));
-        if (core.nanos() - aloneSince.getAsLong() < core.limits().callTimeout().toNanos()) {
-            told.completeExceptionally(new Unavailable("neither of its neighbours answers"));
-        } else {
-            told.complete(null);
-        }
+    private boolean isAlone(Core core) {
+        return aloneSince.isPresent()
+                && core.nanos() - aloneSince.getAsLong()
+                        >= core.limits().callTimeout().toNanos();
     }
 
     private CompletableFuture<Void> ask(

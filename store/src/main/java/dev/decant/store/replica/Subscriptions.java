@@ -83,6 +83,7 @@ final class Subscriptions implements Subscription.Owner {
         }
         far.entrySet().stream().filter(it -> it.getValue().flows()).forEach(it -> now.add(it.getKey()));
         if (!now.equals(hears)) {
+            core.foretelling().hearsNeighbours(now.contains(home), core.nanos());
             hears = now;
             onHearing.run();
         }
