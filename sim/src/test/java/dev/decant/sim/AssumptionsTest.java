@@ -7,7 +7,7 @@ import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
 import org.junit.jupiter.api.Test;
 
-/** The faults that docs/guarantees.md assumes away, or lists as known. Each is expected to fail. */
+/** The faults that docs/guarantees.md assumes away, with what then happens, and those that it lists as known, which are expected to fail. */
 class AssumptionsTest {
     private static final String BEFORE = """
             deploy east
