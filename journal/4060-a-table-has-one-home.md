@@ -26,8 +26,10 @@ Those figures are estimates. The last was chosen, because it leaves rounds, rese
 
 **A guest home** can lose its host while a third site has its last write and the next host lacks it. So an opening names the sites that were retired before it, and a guest decides only while that covers the hosts that it has left.
 
-**What it costs.** Argued from the code: a conditional write at its home makes no further call, a refusal elsewhere makes none at all, and a guest home reads the list of sites once a lease. A move writes the home's name in each order, and takes no further step. Each mover watches one more partition.
+**What it costs.** Argued from the code: a conditional write at its home makes no further call, a refusal elsewhere makes none at all unless it has a reservation, and a guest home reads the list of sites once a lease. A move writes the home's name in each order, and takes no further step. Each mover watches one more partition. Measured once, on three frugal sites that shared four busy cores: the successor opened 300 tables between 7.5 and 8.8 s after the last fence.
 
-**What is left.** A reservation that a site has refused with `not-home` can still be used there once that site has succeeded the home. A succession needs a mover in every remaining site, and a quorum of every copy of the table that is not purged.
+**A wrong guess.** At first every refusal was made before any round. A review showed that one reservation could then get `not-home`, and 200 once its site had succeeded the home. So the refusal of a reserved write is now a ruling, and costs a round.
+
+**What is left.** A succession needs a mover in every remaining site, and a quorum of every copy of the table that is not purged, even one that is only retained. Such a copy may alone have the old home's last write, if the primary's ring lagged, so simply passing over it could give two winners. It could be passed over once the primary covers the vectors that the retired sites stored at their switches. That is not built.
 
 **Tests.** Each of seven rules has a story that breaks a promise without it. `HomeChecks` looks for two winners in different sites in every seed. The scenario `home` and the case `a-home-is-retired` do so on real processes.

@@ -56,10 +56,9 @@ public final class HomeGate implements TableViews {
                                 : CompletableFuture.completedFuture(unlessObjected(held, objection, isReserved))));
     }
 
-    /** A try whose reservation this site may have ruled on is refused only by a round, as all tries must get the same answer. */
-    private Held unlessObjected(Held held, Optional<RuntimeException> objection, boolean isReserved) {
-        boolean mayHaveRuled = isReserved && held.view().home().mayHaveDecided(settings.site());
-        if (objection.isPresent() && !(mayHaveRuled && objection.get() instanceof RequestRefused)) {
+    /** A try with a reservation is refused only by a round, as all tries must get the same answer. */
+    private static Held unlessObjected(Held held, Optional<RuntimeException> objection, boolean isReserved) {
+        if (objection.isPresent() && !(isReserved && objection.get() instanceof RequestRefused)) {
             throw objection.get();
         }
         return held;

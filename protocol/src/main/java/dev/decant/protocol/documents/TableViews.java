@@ -20,7 +20,7 @@ public interface TableViews {
     /**
      * The same for a write with a condition. It also fails where this site surely has nothing to say to that.
      *
-     * @param isReserved whether an earlier try may have been ruled on here
+     * @param isReserved whether it may have other tries, which must all get the answer of one ruling
      */
     default CompletableFuture<Held> holdToDecide(TableRef table, boolean isReserved) {
         return hold(table);

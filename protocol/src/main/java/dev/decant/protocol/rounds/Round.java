@@ -298,7 +298,7 @@ final class Round {
             return Async.done();
         }
         if (change.isConditional() && objection.isPresent()) {
-            answers.add(() -> petition.fail(objection.orElseThrow()));
+            object(petition, id, objection.get());
             return Async.done();
         }
         // After the read: the client may since have written again, and this write must not be applied on top of that.
@@ -334,6 +334,17 @@ final class Round {
         return petition.reservedMicros() != 0
                 && petition.reservedMicros() <= stamps.orElse(Stamps.NONE).forgotten()
                 && Safeguard.ROW_WITNESSES_BALLOTS.holds();
+    }
+
+    /** A refusal is a ruling like any other, or a later try would succeed once this site had become the home. */
+    private void object(Petition petition, RequestId id, RuntimeException why) {
+        if (why instanceof RequestRefused refusal) {
+            Ruling ruling = new Ruling(id, Ruling.Kind.NOT_HOME, refusal.home().orElseThrow());
+            rulings.put(id.name(), ruling);
+            answers.add(() -> petition.tell(ruling));
+        } else {
+            answers.add(() -> petition.fail(why));
+        }
     }
 
     private boolean hasTooManyRulings() {

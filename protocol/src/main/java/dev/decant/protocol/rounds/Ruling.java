@@ -14,7 +14,7 @@ import java.util.Optional;
 /**
  * What a round made of one request. Every later try of that request gets the same.
  *
- * @param version of the row that it left, or was refused for. Empty if the key had none
+ * @param version of the row that it left, or was refused for. Empty if the key had none. Of {@code NOT_HOME}, the home in its place
  */
 public record Ruling(RequestId request, Kind kind, String version) {
     enum Kind implements Coded {
@@ -22,7 +22,8 @@ public record Ruling(RequestId request, Kind kind, String version) {
         CONDITION_FAILED(2),
         NOT_FOUND(3),
         TOO_LARGE(4),
-        NO_GREATER_VERSION(5);
+        NO_GREATER_VERSION(5),
+        NOT_HOME(6);
 
         private final int code;
 
@@ -38,7 +39,9 @@ public record Ruling(RequestId request, Kind kind, String version) {
 
     /** The root of that version. */
     public Optional<Version> root() {
-        return DocumentVersion.parse(version).map(DocumentVersion::root);
+        return DocumentVersion.parse(version)
+                .filter(it -> kind != Kind.NOT_HOME)
+                .map(DocumentVersion::root);
     }
 
     Ruling requireFor(RequestId asked) {
@@ -57,6 +60,7 @@ public record Ruling(RequestId request, Kind kind, String version) {
                         RequestRefused.Kind.CONDITION_FAILED,
                         "condition-failed",
                         "the document is not as the condition says: read it again");
+            case NOT_HOME -> throw RequestRefused.notHome(version);
             case NOT_FOUND -> throw RequestRefused.noDocument();
             case TOO_LARGE ->
                 throw new RequestRefused(
