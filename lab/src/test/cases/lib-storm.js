@@ -61,7 +61,15 @@ async function dieWithACopy(node) {
   });
   await kill(node);
 }
-const onADisk = (what, act) => { const node = pick(free('storage')); return on(what, [node, `a disk of ${node?.site}`], act); };
+/** A node that is being added can be picked before its first start has made its folder, and until then there is no disk to copy, harm or empty. */
+const hasADisk = node => eventually('a new node makes its folder', 400, () => fs.existsSync(node.dataDir), () => node.name);
+function onADisk(what, act) {
+  const node = pick(free('storage'));
+  return on(what, [node, `a disk of ${node?.site}`], async () => {
+    await hasADisk(node);
+    await act(node);
+  });
+}
 async function loseDisk(node, copy) {
   await dieWithACopy(node);
   await restart(node, () => {
