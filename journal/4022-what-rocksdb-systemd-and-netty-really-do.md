@@ -54,3 +54,9 @@ A storage node tells systemd that it has started only once it votes, and `multi-
 It stays off in production. The unit tests of `wire` and `server` now track every buffer, and fail after a leak. Every process that a test starts tracks one in 128, and logs a leak as `invariant-broken`, which fails its case or scenario. Tracking all there would record a stack for each buffer, and CI is short of CPU.
 
 **Cost** to a request or a move: none of these adds work to either (by reading).
+
+## An aborted compaction is forgotten
+
+The test of holds that come and go hung in a whole run. A database had four files in level 0, and no compaction running or pending. RocksDB 11.8.1 scores its files again after a compaction that has failed, but not after one that was aborted, so nothing happened until the next flush.
+
+The first guess was the smaller pool of threads. That only made it likelier: on a crowded machine the test hung in 7 of 12 runs with two threads, and in 1 of 10 with three. A node now sets an option before it resumes such a database, which makes RocksDB score it. None of 20 runs hung then. Two failed at the test's last line, which looked at a gate a few milliseconds before its thread had woken, and now waits for that.

@@ -250,7 +250,7 @@ final class Upkeep implements AutoCloseable {
         haltTogether(stopping);
         resuming.forEach(disk -> attempt(disk, it -> {
             halted.remove(it);
-            it.database().run(RocksDB::resumeAllCompactions);
+            resume(it.database());
         }));
         // A disk compacts from its opening until the next look halts it.
         boolean crawls = isDeferred && disks.stream().noneMatch(RocksDisk::isTidying);
@@ -293,6 +293,22 @@ final class Upkeep implements AutoCloseable {
     private static void halt(RocksDisk disk) {
         disk.database().gate().setShut(false);
         disk.database().run(RocksDB::abortAllCompactions);
+    }
+
+    /**
+     * RocksDB forgets a compaction that was aborted, until the next flush makes it look again. A database that is no longer written would
+     * keep those files for good. Setting an option makes it look too, but writes a file, so that is done only if work is due and not planned.
+     */
+    private static void resume(Database database) {
+        database.run(rocks -> {
+            for (ColumnFamilyHandle column : database.handles()) {
+                if (rocks.getLongProperty(column, "rocksdb.estimate-pending-compaction-bytes") > 0
+                        && rocks.getLongProperty(column, "rocksdb.compaction-pending") == 0) {
+                    rocks.enableAutoCompaction(List.of(column));
+                }
+            }
+            rocks.resumeAllCompactions();
+        });
     }
 
     /** About what the compactions of those disks would write after they had been told to stop. */

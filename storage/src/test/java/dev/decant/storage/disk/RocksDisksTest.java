@@ -789,7 +789,11 @@ class RocksDisksTest {
                 Thread.sleep(5);
             }
         }
-        assertThat(disks).allMatch(it -> it.database().gate().waiting() == 0);
+        // A compaction whose gate has opened still counts as waiting until its thread gets a core.
+        while (disks.stream().anyMatch(it -> it.database().gate().waiting() > 0)) {
+            Thread.sleep(5);
+        }
+        assertThat(disks).allMatch(it -> uncompactedFiles(it) < 4);
     }
 
     @Test
