@@ -286,9 +286,19 @@ abstract class DocumentCases {
 
     @Test
     void reservationsTakeNoRoomFromABatch() {
-        String table = sites.create("reserved-room", 1);
+        fillABatchToTheByte(sites.create("reserved-room", 1), "");
+    }
+
+    @Test
+    void reservationsWithDigestsTakeNoRoomFromABatch() {
+        // The digest of a plain delete.
+        String digest = "8312fecf8f1d20f309cd338f4e312c8e9bd795086751b1b4f7e8f3cecd6ab312";
+        fillABatchToTheByte(sites.create("digested-room", 1), ",'digest':'" + digest + "'");
+    }
+
+    private void fillABatchToTheByte(String table, String moreFieldsOfAReserve) {
         List<String> reserves = IntStream.range(0, 1000)
-                .mapToObj(n -> op("reserve", table, "k" + n, "null"))
+                .mapToObj(n -> op("reserve", table, "k" + n, "null" + moreFieldsOfAReserve))
                 .toList();
         List<String> reservations = api.batch(reserves).findValuesAsText("reservation");
         List<String> deletes = IntStream.range(0, 1000)

@@ -8,6 +8,7 @@ import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
+import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route.Lane;
 import dev.decant.server.http.RouteGroup;
@@ -47,6 +48,7 @@ public record OpsRoutes(
         }
         return parser.run(call.body().length, () -> BatchOp.parseAll(call))
                 .thenApply(ops -> {
+                    requireRoom(call, ops);
                     call.expectOps(ops.size());
                     return ops;
                 })
@@ -56,6 +58,19 @@ public record OpsRoutes(
                                 call.body().length)
                         .thenCompose(admitted -> call.onRecord(
                                 restoresOf(ops), new BatchOpExecutor(loop, writes, renderer.aside(), call, ops)::run)));
+    }
+
+    /** The route leaves room for the longest reservations. What shorter ones do not use is no room for documents. */
+    private static void requireRoom(ApiCall call, List<BatchOp> ops) {
+        int unused = ops.stream()
+                .filter(op -> op.reservation() != null)
+                .mapToInt(op -> Math.max(
+                        0, DocumentWrites.MOST_CHARACTERS - op.reservation().length()))
+                .sum();
+        int room = BODY_BYTES * (InputValidation.flag(call, OVERSIZE) ? 2 : 1) + BatchOp.MOST * RESERVATION_BYTES;
+        if (call.body().length + unused > room) {
+            throw new Problem(413, BatchOp.TOO_MANY, "send at most 16 MiB in a batch, besides its reservations");
+        }
     }
 
     /** For the audit record, which is no place for documents. */
