@@ -17,6 +17,12 @@ The first was the plan. It was dropped on reading what the checkers allow, and n
 
 **What cannot be closed.** A plain write, or another site's conditional one, replaces the row and its stamps. Take two runs. In one, a patch is reserved, a put is stored, and the power is lost. In the other, the patch is also applied before the put, and the ballots' disks go back to before it. All disks are then the same. The first run must take the patch, so the second takes it again. `AssumptionsTest` asserts that.
 
-**What is left.** A snapshot can catch a value in the moment before a rival outbids it. Put back, that value is inherited, and is a second winner if its stamp is the greater. To tell, a value would have to list every stamp that the table may have had under it. That was not built.
+**An outbid value.** A snapshot can catch a value on one replica, in the moment before a rival outbids it. Put back, that value was inherited. The simulator showed that it then replaced the winner's row, and that its request was told that it had won too. The greatest stamp cannot tell, as the winner's may be the lesser.
 
-**Test.** The story `a-patch-is-not-repeated-on-old-ballots-that-nobody-notices`.
+So a value that is under way also lists its *open* stamps, which are those made since the last value that was done, and the greatest before them. If the row has a stamp above that one which is not in the list, the ballots have gone back. The open writes are then either part of the row or outbid, so the round drops their row and their rulings, and the rule above answers their requests. A loss of power drops nothing: a row is written only after a quorum has synced its value, so its stamp is in every later list. It costs about 17 bytes in a value that is under way, and 8 for each further write of it (argued).
+
+A plain write hides the winner here too. The outbid row then stays below that write, but its request is told that it won. Had it truly won before that write, the table and two of the three disks could be the same, and the third may be silent. `AssumptionsTest` asserts that.
+
+**What is left.** While a row's stamp is ahead of the clocks, as after most clocks of the site were fast, both rivals get its next microsecond. The winner's row then passes for the open one. Random low bits would only make that rarer, and would push a busy key further ahead. A digest of each open row would tell them apart, but other sites' patches change the row. Neither was built, and `AssumptionsTest` has a test that is expected to fail.
+
+**Tests.** The stories `a-patch-is-not-repeated-on-old-ballots-that-nobody-notices`, `old-ballots-bring-back-no-outbid-write` and its twin `…-with-a-later-stamp`.

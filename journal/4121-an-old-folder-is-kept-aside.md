@@ -20,7 +20,7 @@ The replica carries what no collection can have deleted, as before. If that leav
 - More folders are kept than documents were saved, since nothing vouches any more: a damaged old disk, or one with writes that went to an earlier copy after its last carry.
 - An operator gets a RocksDB, and no longer a file of the key and the text.
 - A collection that 0.6.0 began beside an expired copy, or beside a node that had unheard writes, may keep a folder. Its lists are no longer read.
-- If a group has lost every disk in every site, no replica knows of the purge. All copy the old disk, as they would a backup, and each keeps its folder (`an-old-disk-returns-to-a-ring-that-has-lost-every-disk`). To keep one only, each would have to ask the others' kept folders for its documents. A neighbour that has copied the shard looks like the disk that brought it, so their states cannot decide. That was not built.
+- If a group has lost every disk in every site, no replica knows of the purge. All copy the old disk, as they would a backup, and each keeps its folder (`an-old-disk-returns-to-a-ring-that-has-lost-every-disk`). To keep one only, each would have to ask the others' kept folders for its documents. A neighbour that has copied the shard looks like the disk that brought it, so their states cannot decide. That was not built, and `AssumptionsTest` has a test that is expected to fail.
 
 ## The check
 

@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** The faults that docs/guarantees.md assumes away, with what then happens, and those that it lists as known, which are expected to fail. */
@@ -15,6 +18,34 @@ class AssumptionsTest {
             create hot/1
             await table
             wait 1s
+            """;
+
+    /** One replica has accepted the loser's put when the disks are copied, and a rival then wins without hearing that replica. */
+    private static final String RACE_FOR_FIRST = """
+            doc put k if first reserved loser
+            wire east-catalog* east-catalog* pull,catch-up refused
+            trap east-s1 read hot/1 parked
+            doc try loser at east-s1 &
+            await trap
+            wire east-s1 east-catalog2,east-catalog3 vote refused
+            release
+            join
+            crash east-s1
+            wait 1s
+            copy-disks catalog in east
+            wire east-s2 east-catalog1 vote refused
+            doc patch k if first at east-s2
+            unwire
+            """;
+
+    private static final String LOSER_RETRIES_ON_OLD_DISKS = """
+            node east-catalog* power-off
+            put-back
+            await nodes
+            recover east-s1
+            wait 1m
+            doc try loser
+            doc get k
             """;
 
     /** To the other two that is a pause beside a dead node, with no write, in which they must answer. */
@@ -135,6 +166,46 @@ class AssumptionsTest {
 
         assertThat(told)
                 .contains("doc try mine\n  ok\ndoc put", "doc try mine\n  ok\ndoc get k\n  {\"id\":2,\"last\":1,");
+    }
+
+    /** Had the loser won, two of the ballots' disks and the table would be the same, and the third disk may be silent. */
+    @Test
+    void anOutbidWriteOnOldBallotsIsToldThatItWonOnceAPlainPutHasReplacedTheWinner() {
+        String told = tell(BEFORE + "doc put k as first\n" + RACE_FOR_FIRST + "doc put k at east-s2\n"
+                + LOSER_RETRIES_ON_OLD_DISKS);
+
+        assertThat(told)
+                .contains("doc patch k if first at east-s2\n  ok")
+                .endsWith("doc try loser\n  ok\ndoc get k\n  {\"id\":3}\n");
+    }
+
+    @Test
+    void anOutbidWriteOnOldBallotsLosesThoughTheRowIsAheadOfTheClocks() {
+        String told = tell(BEFORE + """
+                doc put k
+                node east-catalog* skew 1h
+                skew east-s* 1h
+                wait 1s
+                doc patch k as first
+                node east-catalog* skew -1h
+                skew east-s* -1h
+                wait 5s
+                """ + RACE_FOR_FIRST + LOSER_RETRIES_ON_OLD_DISKS);
+
+        assertThat(told).contains("doc patch k if first at east-s2\n  ok");
+        assumeFalse(told.contains("doc try loser\n  ok"), "expected to fail: both rivals get the row's next stamp");
+        assertThat(told).contains("doc try loser\n  refused");
+    }
+
+    @Test
+    void erasedDocumentsStayOnTheOldDiskThatBringsThemToARingWithoutDisks() throws IOException {
+        String told = tell(Files.readString(
+                Path.of("src/test/resources/stories/an-old-disk-returns-to-a-ring-that-has-lost-every-disk.txt")));
+
+        assertThat(told).contains("get k\n  not found\nkept\n").doesNotContain(Story.BROKEN);
+        assumeTrue(
+                told.contains("kept\n  east-hot3\n"),
+                "expected to fail: no replica knows of the purge, so all copy that disk");
     }
 
     @Test

@@ -36,12 +36,12 @@ record Proposal(
     }
 
     Proposal done() {
-        return new Proposal(Optional.empty(), Optional.empty(), rulings, filedUpTo, closed, stamps);
+        return new Proposal(Optional.empty(), Optional.empty(), rulings, filedUpTo, closed, stamps.map(Stamps::done));
     }
 
     Proposal doneAndFiled() {
         long latest = rulings.stream().mapToLong(it -> it.request().epoch()).reduce(filedUpTo, Math::max);
-        return new Proposal(Optional.empty(), Optional.empty(), List.of(), latest, closed, stamps);
+        return new Proposal(Optional.empty(), Optional.empty(), List.of(), latest, closed, stamps.map(Stamps::done));
     }
 
     private byte[] toBytes() {
@@ -51,7 +51,7 @@ record Proposal(
                 .list(rulings, Ruling::write)
                 .number(filedUpTo)
                 .number(closed);
-        stamps.ifPresent(it -> record.number(it.known()).number(it.forgotten()));
+        stamps.ifPresent(it -> it.writeTo(record));
         return record.seal();
     }
 
@@ -85,7 +85,7 @@ record Proposal(
                     in.list(Ruling::read),
                     in.number(),
                     in.number(),
-                    in.hasMore() ? Optional.of(new Stamps(in.number(), in.number())) : Optional.empty());
+                    in.hasMore() ? Optional.of(Stamps.read(in)) : Optional.empty());
         });
     }
 }

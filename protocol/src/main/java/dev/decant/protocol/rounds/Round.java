@@ -15,6 +15,7 @@ import dev.decant.protocol.port.LatestVersion;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
@@ -246,7 +247,12 @@ final class Round {
                 site,
                 loop.random(),
                 setting.views::marked);
-        row = Stream.concat(read.stream(), inherited.row().filter(it -> Safeguard.INHERIT_ROW.holds()).stream())
+        Optional<Row> inheritedRow = inherited
+                .stamps()
+                .filter(it -> it.areOutdatedBy(read, site))
+                .map(this::dropOpenWrites)
+                .orElse(inherited.row());
+        row = Stream.concat(read.stream(), inheritedRow.filter(it -> Safeguard.INHERIT_ROW.holds()).stream())
                 .reduce(Row::merge);
         stamps = inherited.stamps().map(it -> it.seeing(read, site));
         if (stamps.isEmpty() && setting.ports.level().hasReached(FormatLevel.V4)) {
@@ -266,6 +272,19 @@ final class Round {
                         inherited.filedUpTo(),
                         closed,
                         stamps));
+    }
+
+    /**
+     * Old disks can bring back a value that a rival had outbid. Its row would replace the rival's, and its request be told that it has
+     * won too. This forgets those rulings, and gives the inherited row only if it is another, such as a failed plain write's.
+     */
+    private Optional<Row> dropOpenWrites(Stamps outdated) {
+        rulings.values()
+                .removeIf(it -> it.kind() == Ruling.Kind.APPLIED
+                        && DocumentVersion.parse(it.version())
+                                .filter(version -> outdated.isOpen(version, site))
+                                .isPresent());
+        return inherited.row().filter(it -> !it.isAmended() || !outdated.isOpen(it.shownVersion(), site));
     }
 
     private CompletableFuture<Void> judge(Petition petition, Change.Moment now) {
@@ -316,7 +335,7 @@ final class Round {
                 .run(isPatch ? patchedBytes : 0, () -> change.applyTo(subject.key(), before, stamped))
                 .thenAccept(effect -> {
                     row = effect.row();
-                    stamps = stamps.map(it -> it.making(row, site));
+                    stamps = stamps.map(it -> it.making(before, row, site));
                     Ruling ruling = new Ruling(
                             id,
                             effect.kind(),

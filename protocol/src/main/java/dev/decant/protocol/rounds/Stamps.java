@@ -3,7 +3,10 @@ package dev.decant.protocol.rounds;
 import dev.decant.protocol.row.DocumentVersion;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
+import dev.decant.protocol.support.RecordCodec;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a key's ballots know of the timestamps that this site's rounds have left in its row. Two old disks can take the ballots back
@@ -15,8 +18,10 @@ import java.util.Optional;
  *
  * @param known the greatest stamp that these ballots have made or seen
  * @param forgotten the greatest that they have seen, but not made. It is as a rule that of a write whose epoch has been closed
+ * @param base the greatest that the table may have had before the open ones, or 0 if there are none
+ * @param open those that have been made since the last value that is known to be done
  */
-record Stamps(long known, long forgotten) {
+record Stamps(long known, long forgotten, long base, List<Long> open) {
     static final Stamps NONE = new Stamps(0, 0);
 
     /** A claim above this could leave a plain write no greater version. Only a restore brings such stamps. */
@@ -24,9 +29,13 @@ record Stamps(long known, long forgotten) {
 
     private static final int SITE_SHIFT = 56;
 
+    private Stamps(long known, long forgotten) {
+        this(known, forgotten, 0, List.of());
+    }
+
     /** For a value from before the format level rose, which is taken to know of all that the row has. */
     static Stamps startingAt(Optional<Row> row, int site) {
-        return NONE.making(row, site);
+        return new Stamps(stampIn(row, site), 0);
     }
 
     /** The tag of a turn begins with the number of the site that has made it. */
@@ -40,26 +49,77 @@ record Stamps(long known, long forgotten) {
     }
 
     private static long stampIn(Row row, int site) {
-        if (!row.isAmended()) {
-            return 0;
-        }
-        DocumentVersion version = row.shownVersion();
+        return row.isAmended() ? stampIn(row.shownVersion(), site) : 0;
+    }
+
+    private static long stampIn(Optional<Row> row, int site) {
+        return row.map(it -> stampIn(it, site)).orElse(0L);
+    }
+
+    private static long stampIn(DocumentVersion version, int site) {
         long stamp = Math.max(
                 version.seen().getOrDefault(site, 0L),
                 version.turn().tag() >>> SITE_SHIFT == site ? version.turn().micros() : 0);
         return stamp <= GREATEST ? stamp : 0;
     }
 
-    /** After a read of the table. A stamp that the row does not claim may be above later reservations, and so proves nothing. */
-    Stamps seeing(Optional<Row> read, int site) {
-        long shown = read.filter(it -> stampIn(it, site) <= Math.max(it.micros(), it.claim()))
-                .map(it -> stampIn(it, site))
-                .orElse(0L);
-        return shown > known ? new Stamps(shown, shown) : this;
+    /** A stamp that the row does not claim may be above later reservations, and so proves nothing. */
+    private static long shownBy(Optional<Row> read, int site) {
+        return stampIn(read.filter(it -> stampIn(it, site) <= Math.max(it.micros(), it.claim())), site);
     }
 
-    /** After a request has left the row so. */
-    Stamps making(Optional<Row> row, int site) {
-        return new Stamps(Math.max(known, row.map(it -> stampIn(it, site)).orElse(0L)), forgotten);
+    /**
+     * Whether the table has a write that is later than the open ones' base, and is none of them. Only ballots that have gone back can
+     * show that. The open writes are then either part of that write, or were outbid by it.
+     */
+    boolean areOutdatedBy(Optional<Row> read, int site) {
+        long shown = shownBy(read, site);
+        return !open.isEmpty() && shown > base && !open.contains(shown);
+    }
+
+    boolean isOpen(DocumentVersion version, int site) {
+        return open.contains(stampIn(version, site));
+    }
+
+    /** After a read of the table. */
+    Stamps seeing(Optional<Row> read, int site) {
+        long shown = shownBy(read, site);
+        return shown > known || areOutdatedBy(read, site)
+                ? new Stamps(Math.max(known, shown), Math.max(forgotten, shown))
+                : this;
+    }
+
+    /** After a request has found the row as it was before, and left it so. */
+    Stamps making(Optional<Row> before, Optional<Row> row, int site) {
+        long found = Math.max(known, stampIn(before, site));
+        long made = stampIn(row, site);
+        return made > found
+                ? new Stamps(
+                        made,
+                        forgotten,
+                        open.isEmpty() ? found : base,
+                        Stream.concat(open.stream(), Stream.of(made)).toList())
+                : new Stamps(Math.max(known, made), forgotten, base, open);
+    }
+
+    /** Once the table has the value's row. */
+    Stamps done() {
+        return new Stamps(known, forgotten);
+    }
+
+    /** They end their record. */
+    void writeTo(RecordCodec.Out out) {
+        out.number(known).number(forgotten);
+        if (!open.isEmpty()) {
+            out.number(base).list(open, RecordCodec.Out::number);
+        }
+    }
+
+    static Stamps read(RecordCodec.In in) {
+        long known = in.number();
+        long forgotten = in.number();
+        return in.hasMore()
+                ? new Stamps(known, forgotten, in.number(), in.list(RecordCodec.In::number))
+                : new Stamps(known, forgotten);
     }
 }
