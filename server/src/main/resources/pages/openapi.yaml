@@ -1415,7 +1415,7 @@ components:
       properties:
         id: {type: string}
         table: {type: string}
-        from: {$ref: "#/components/schemas/Storage"}
+        from: {oneOf: [{$ref: "#/components/schemas/Storage"}, {type: "null"}], description: "Null only if the order has crossed a promotion, and the record of the copy that it left is not at hand."}
         to: {$ref: "#/components/schemas/Storage"}
         state: {$ref: "#/components/schemas/State"}
         paused: {type: boolean}

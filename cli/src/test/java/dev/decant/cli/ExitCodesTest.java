@@ -314,6 +314,18 @@ class ExitCodesTest {
     }
 
     @Test
+    void aMoveWhoseSourceIsUnknownIsShownAndSteered() {
+        String crossed = MOVE + "'promoted','cancellable':true,'kind':'cancel','from':null,'to':" + STORAGE + "}";
+        answers("GET /v1/tables/t", "200 {'name':'t','move':" + crossed + "}");
+        answers("GET /v1/tables/t/moves/m", "200 " + crossed);
+
+        assertThat(decant("move status t m").exits(OK).out()).contains("unknown -> hot/1");
+        decant("move cancel t m --dry-run").exits(OK);
+        decant("move expire t m --dry-run").exits(OK);
+        decant("move cancel t --dry-run").exits(REFUSED);
+    }
+
+    @Test
     void aDryRunOfACancelIsRefusedIfTheCancelWouldBe() {
         String undone = MOVE + "'superseded','undoable':true,'from':%s,'to':%s".formatted(STORAGE, STORAGE);
 

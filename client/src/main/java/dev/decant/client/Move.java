@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 /**
  * A move of a table from one storage to another. A cancel or a rollback is a move too.
  *
+ * @param from null only if the order has crossed a promotion, and the record of the copy that it left is not at hand
  * @param waitingFor what holds it up, in words, or null
  * @param undoable whether its old copy is still there to go back to, or to expire
  * @param cancellable whether a cancel or rollback with an idempotency key would be taken

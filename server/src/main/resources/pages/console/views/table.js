@@ -13,7 +13,7 @@ const isUnderWay = (move) =>
   move?.state === "queued" || STEPS.slice(0, STEPS.indexOf("promoted")).includes(move?.state);
 
 // The cancel of a cancel is taken, but does nothing.
-const canBeUndone = (move) => (move.cancellable ?? move.undoable) && move.from.id !== move.to.id;
+const canBeUndone = (move) => (move.cancellable ?? move.undoable) && move.from?.id !== move.to.id;
 
 export const tablePage = {
   async load({ name, query }) {

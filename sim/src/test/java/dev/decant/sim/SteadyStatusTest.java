@@ -10,8 +10,12 @@ import dev.decant.operations.tables.MoveRequest;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.operations.tables.MoveStatus.Erasure;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.MetadataPartition;
+import dev.decant.protocol.port.MetadataRow;
+import dev.decant.protocol.support.RecordCodec;
 import dev.decant.sim.nodes.StoreWorld;
 import dev.decant.sim.store.CallOutcome;
 import java.util.ArrayList;
@@ -89,8 +93,24 @@ class SteadyStatusTest {
 
         assertThat(cancel.to().fits("hot", 1)).isTrue();
         assertThat(cancel.from().fits("cold", 1)).isTrue();
+        assertThat(cancel.isFromKnown()).isTrue();
         assertThat(store.ask(role -> role.tables().describe("t")).move().map(MoveStatus::from))
                 .contains(cancel.from());
+    }
+
+    @Test
+    void itShowsNoSourceOnceTheArchiveLacksTheMoveThatMadeThatCopy() {
+        MoveStatus cancel = purgedCancelThatCrossedAPromotion();
+        MetadataPartition filed = MetadataPartition.inGroup(
+                "history", "t " + OrderRank.makerOf(cancel.from().id()));
+        MetadataRow withoutFacts =
+                new MetadataRow("filed", 1000, RecordCodec.out().number(0).seal());
+
+        store.world().await(store.world().nodes().clientIn(0).metadata().write(filed, List.of(withoutFacts)));
+
+        assertThat(statusOf(cancel).isFromKnown()).isFalse();
+        assertThat(store.ask(role -> role.tables().describe("t")).move().map(MoveStatus::isFromKnown))
+                .contains(false);
     }
 
     private MoveStatus purgedCancelThatCrossedAPromotion() {

@@ -13,7 +13,11 @@ final class MoveText {
     private MoveText() {}
 
     static String route(Move move) {
-        return move.from().shape() + " -> " + move.to().shape();
+        return source(move) + " -> " + move.to().shape();
+    }
+
+    static String source(Move move) {
+        return move.from() == null ? "unknown" : move.from().shape().toString();
     }
 
     static String state(Move move) {

@@ -126,15 +126,14 @@ public final class MoveVerbs {
                     "the latest move of %s stands in for a cancel that came too late. Name the move to undo. See: decant move list"
                             .formatted(move.table()));
         }
-        if (mayBeRepeat && !move.from().equals(move.to())) {
+        if (mayBeRepeat && !move.to().equals(move.from())) {
             throw ExitCode.REFUSED.because(
                     "the latest move of %s already takes it back to %s. To undo that, name it: decant move cancel %s %s"
                             .formatted(move.table(), move.to().shape(), move.table(), move.id()));
         }
         String action = move.state().hasReached(State.PROMOTED)
-                ? "roll " + move.table() + " back from " + move.to().shape() + " to "
-                        + move.from().shape()
-                : "keep " + move.table() + " on " + move.from().shape() + ", and erase its copy on "
+                ? "roll " + move.table() + " back from " + move.to().shape() + " to " + MoveText.source(move)
+                : "keep " + move.table() + " on " + MoveText.source(move) + ", and erase its copy on "
                         + move.to().shape();
         if (change.isDryRun() && !move.cancellable()) {
             throw ExitCode.REFUSED.because(MoveText.whyNotCancellable(move));
@@ -163,8 +162,8 @@ public final class MoveVerbs {
             throw ExitCode.REFUSED.because(
                     "only a promoted move has an old copy, and this one is " + MoveText.state(move));
         }
-        if (change.proceedsTo("erase the old copy of " + move.table() + " on "
-                + move.from().shape() + ", and give up the rollback")) {
+        if (change.proceedsTo("erase the old copy of " + move.table() + " on " + MoveText.source(move)
+                + ", and give up the rollback")) {
             Move expired = moves(change).expire(move.table(), move.id()).execute();
             if (expired.state() == State.SUPERSEDED && watch.isAsked()) {
                 // Its state stays as it is, so only the table shows when the copy is gone.
@@ -173,7 +172,7 @@ public final class MoveVerbs {
                         change.client()
                                 .tables()
                                 .get(move.table())
-                                .map(table -> table.storages().contains(move.from())),
+                                .map(table -> table.storages().stream().anyMatch(it -> it.equals(move.from()))),
                         isKept -> !isKept,
                         isKept -> isKept
                                 ? new Reading("expiring", null, "later moves must end, and expire, first")

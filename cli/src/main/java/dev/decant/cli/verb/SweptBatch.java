@@ -48,7 +48,7 @@ final class SweptBatch {
                                 ? session.client()
                                         .tables()
                                         .get(move.table())
-                                        .map(it -> !it.storages().contains(move.from()))
+                                        .map(it -> it.storages().stream().noneMatch(copy -> copy.equals(move.from())))
                                         .async()
                                 : CompletableFuture.completedFuture(move.state() == Move.State.PURGED)));
     }

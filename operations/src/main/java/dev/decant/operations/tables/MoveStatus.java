@@ -10,6 +10,7 @@ import java.util.Optional;
 /**
  * A move as one site sees it.
  *
+ * @param isFromKnown false if {@code from} is only the word of an order that has crossed a promotion, which operators are not shown
  * @param step how far it came; PURGED only once every site has confirmed that
  * @param undoable whether its old copy is still there to go back to, or to expire
  * @param cancellable whether a cancel or rollback with an idempotency key would be taken
@@ -20,6 +21,7 @@ public record MoveStatus(
         String table,
         Order order,
         Storage from,
+        boolean isFromKnown,
         Step step,
         boolean superseded,
         boolean paused,
@@ -55,18 +57,19 @@ public record MoveStatus(
     }
 
     MoveStatus with(Optional<String> obstacle, Erasure other) {
-        return with(from, obstacle, other);
+        return with(from, isFromKnown, obstacle, other);
     }
 
     MoveStatus from(Storage source) {
-        return with(source, waitingFor, erasure);
+        return with(source, true, waitingFor, erasure);
     }
 
-    private MoveStatus with(Storage source, Optional<String> obstacle, Erasure other) {
+    private MoveStatus with(Storage source, boolean isKnown, Optional<String> obstacle, Erasure other) {
         return new MoveStatus(
                 table,
                 order,
                 source,
+                isKnown,
                 step,
                 superseded,
                 paused,

@@ -142,7 +142,7 @@ final class StatusReporter {
 
     /**
      * A storage's id names the order that made it. That order is among the facts until it has been filed in every site. Should the
-     * catalog have lost both, the move's own word stands, since a table's status must not fail for good.
+     * catalog have lost both, the source stays unknown, since a table's status must not fail for good.
      */
     private CompletableFuture<MoveStatus> withTrueSource(TableFacts facts, OrderState move, MoveStatus status) {
         Optional<String> left = copyLeftBy(facts, move, status.from());
@@ -167,20 +167,17 @@ final class StatusReporter {
         boolean purged = move.isPurgedIn(purging(move));
         boolean driven = facts.isLatest(move.rank(), settings.sites());
         Storage from = from(facts, move).orElseThrow();
+        Optional<String> left = copyLeftBy(facts, move, from);
         return new MoveStatus(
                 facts.table(),
                 move.order(),
                 from,
+                left.isEmpty(),
                 move.step() == Step.PURGED && !purged ? Step.DROPPED : move.step(),
                 !driven && !purged,
                 driven && !purged && move.isPaused(),
                 move.order().terms().hold() && !move.isHeld(),
-                isUndoable(
-                        facts,
-                        move,
-                        copyLeftBy(facts, move, from)
-                                .map(id -> new Storage(id, "", 1))
-                                .orElse(from)),
+                isUndoable(facts, move, left.map(id -> new Storage(id, "", 1)).orElse(from)),
                 wayBack(facts, move)
                         .filter(back -> isCancellable(facts, move, back))
                         .isPresent(),

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record MoveJson(
         String id,
         String table,
-        Storage from,
+        @Nullable Storage from,
         Storage to,
         String state,
         boolean paused,
@@ -51,7 +51,7 @@ record MoveJson(
         return new MoveJson(
                 move.id(),
                 move.table(),
-                move.from(),
+                move.isFromKnown() ? move.from() : null,
                 move.to(),
                 move.state(),
                 move.paused(),
