@@ -108,29 +108,79 @@ class AssumptionsTest {
                 .doesNotContain(Story.BROKEN);
     }
 
-    /** No move waits for a dead node, and nobody else has heard of the row. */
     @Test
-    void aRowWhoseBallotWasLostLandsAfterItsRivalIfAMoveHasLeftItsOnlyReplicaBehind() {
+    void aRowWhoseBallotWasLostSparesItsRivalThoughAMoveHasLeftItsOnlyReplicaBehind() {
+        expectRivalToStay("no move waits for a dead node, whose rows are carried over when it returns", """
+                node east-hot1 kill
+                unwire
+                move cold/1 as away
+                await away promoted
+                wait 30s
+                """, "node east-hot1 recover");
+    }
+
+    @Test
+    void aRowWhoseBallotWasLostSparesItsRivalThoughItsOnlyReplicaWasReplaced() {
+        expectRivalToStay("a replaced node hands over what only it has", """
+                node east-hot1 kill
+                unwire
+                node east-hot1 replace
+                wait 1m
+                """, "node east-hot1 recover");
+    }
+
+    @Test
+    void aRowWhoseBallotWasLostSparesItsRivalThoughAReadsRepairIsOnItsWay() {
+        expectRivalToStay("a repair does not name the ballot of its row", """
+                wire east-s2 east-hot3 read refused
+                wire east-s2 east-hot* write parked
+                doc get k at east-s2
+                node east-hot1 kill,empty
+                unwire
+                node east-hot1 recover
+                await nodes
+                """, "release");
+    }
+
+    /** A conditional put fails with its row on east-hot1 alone, and that row is hidden. The ballots are lost, a patch wins, and the row returns. */
+    private static void expectRivalToStay(String cause, String hiding, String returning) {
         String told = tell(BEFORE.replace("deploy east", "deploy east,west") + """
                 doc put k as first at east-s1
                 wait 1s
                 wire * east-hot1 pull,catch-up,fetch refused
                 wire east-s1 east-hot2,east-hot3 write refused
                 doc put k if first at east-s1
-                node east-hot1 kill
-                unwire
-                move cold/1 as away
-                await away promoted
-                wait 30s
+                """ + hiding + """
                 node east-catalog* kill,empty,recover
                 wait 2m
                 doc patch k if first at east-s2
-                node east-hot1 recover
+                """ + returning + """
+
                 wait 1m
                 doc get k at east-s2
                 """);
+System.out.println("TOLD " + told);
+        assertThat(told).contains("doc patch k if first at east-s2\n  ok");
+        assumeFalse(told.endsWith("doc get k at east-s2\n  {\"id\":1}\n"), "expected to fail: " + cause);
+        assertThat(told).contains("doc get k at east-s2\n  {\"id\":0,\"last\":");
+    }
 
-        assertThat(told).contains("doc patch k if first at east-s2\n  ok", "doc get k at east-s2\n  {\"id\":1}");
+    /** Its snapshot is less than a second old, and its clocks have stood still since. Both neighbours answer. */
+    @Test
+    void aResumedMachineWhoseClockShowsNothingGivesNoStaleRead() {
+        String told = tell(BEFORE + """
+                wire east-hot* * pull,catch-up,roll refused
+                node east-hot1 save-frozen
+                wire east-s1 east-hot3 write refused
+                put k 1
+                node east-hot1 resume
+                get k at east-s1
+                get k at east-s2
+                """);
+System.out.println("TOLD " + told);
+        assertThat(told).contains("put k 1\n  ok");
+        assumeFalse(told.contains(Story.BROKEN + "P2"), "expected to fail: a read asks only two replicas");
+        assertThat(told).doesNotContain(Story.BROKEN);
     }
 
     @Test

@@ -214,7 +214,7 @@ final class Round {
                     && Safeguard.ROUNDS_AWAIT_SETTLING.holds()) {
                 throw new Unavailable(
                         "every replica of this key in placement " + storage.placement()
-                                + ", since the site has lost two disks of its catalog: bring back or replace the node that is away");
+                                + ", in all sites, since this one has lost two disks of its catalog: bring back or replace the node that is away");
             }
         }
     }

@@ -134,7 +134,7 @@ public final class StoreOperator {
         }
     }
 
-    /** Those whose keys take no conditions in some site until every replica has answered, as that site has lost ballots. */
+    /** Those whose keys take no conditions in some site until every replica in the remaining sites has answered, as that site has lost ballots. */
     List<Trio> unsettled() {
         List<Trio> waiting = new ArrayList<>();
         for (Trio ballots : store.trios().all()) {
@@ -147,7 +147,7 @@ public final class StoreOperator {
                         .orElse(List.of());
                 store.trios().all().stream()
                         .filter(it -> groups.contains(it.group()) && !store.isFenced(ballots.site()))
-                        .filter(it -> store.guests().usersOf(it).contains(ballots.site()))
+                        .filter(it -> !store.isFenced(it.site()))
                         .forEach(waiting::add);
             }
         }

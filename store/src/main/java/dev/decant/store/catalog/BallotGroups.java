@@ -48,7 +48,7 @@ final class BallotGroups implements BallotStore {
 
     BallotGroups(ProtocolLoop loop, Quorums quorums, CharterSource charters, Directory directory, StoreLimits limits) {
         this.directory = directory;
-        this.settler = new BallotLosses(quorums, limits);
+        this.settler = new BallotLosses(quorums, charters, limits);
         this.loop = loop;
         this.quorums = quorums;
         this.charters = charters;
