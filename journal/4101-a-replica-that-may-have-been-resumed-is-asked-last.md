@@ -25,4 +25,6 @@ The first was built, and the last. The others are argued.
 
 A and B acknowledge a write, A is resumed, and B is silent. A and C then have the same state, and get the same messages, as after a pause of A beside a dead B with no write. There they must answer, so they do here ([1043](1043-a-resumed-machine-that-no-witness-finds-out.md)). `aResumedMachineBesideASilentNeighbourServesWithoutTheirWrites` asserts it.
 
-A machine whose wall clock neither leaps nor falls behind shows nothing at all: its snapshot is about a second old, or its clock was ahead by as much. Only a read of all three replicas for every request could cover that.
+## What is left
+
+A machine whose wall clock neither leaps nor falls behind shows nothing at all: its snapshot is about a second old, or its clock was ahead by as much. A read of all three replicas for every request would cover that, so it is a known issue. `aResumedMachineWhoseClockShowsNothingGivesNoStaleRead` is expected to fail.

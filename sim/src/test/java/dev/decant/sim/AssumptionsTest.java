@@ -110,13 +110,16 @@ class AssumptionsTest {
 
     @Test
     void aRowWhoseBallotWasLostSparesItsRivalThoughAMoveHasLeftItsOnlyReplicaBehind() {
-        expectRivalToStay("no move waits for a dead node, whose rows are carried over when it returns", """
+        expectRivalToStay(
+                "no move waits for a dead node, whose rows are carried over when it returns",
+                """
                 node east-hot1 kill
                 unwire
                 move cold/1 as away
                 await away promoted
                 wait 30s
-                """, "node east-hot1 recover");
+                """,
+                "node east-hot1 recover");
     }
 
     @Test
@@ -159,26 +162,34 @@ class AssumptionsTest {
                 wait 1m
                 doc get k at east-s2
                 """);
-System.out.println("TOLD " + told);
+
         assertThat(told).contains("doc patch k if first at east-s2\n  ok");
         assumeFalse(told.endsWith("doc get k at east-s2\n  {\"id\":1}\n"), "expected to fail: " + cause);
         assertThat(told).contains("doc get k at east-s2\n  {\"id\":0,\"last\":");
     }
 
-    /** Its snapshot is less than a second old, and its clocks have stood still since. Both neighbours answer. */
+    /** Its clocks have stood still since its snapshot, but its wall clock was ahead by just as much. Both neighbours answer. */
     @Test
     void aResumedMachineWhoseClockShowsNothingGivesNoStaleRead() {
         String told = tell(BEFORE + """
+                node east-hot1 skew 5s
+                wait 5s
                 wire east-hot* * pull,catch-up,roll refused
                 node east-hot1 save-frozen
+                wait 5s
                 wire east-s1 east-hot3 write refused
-                put k 1
+                put a 1
+                put b 2
+                put c 3
                 node east-hot1 resume
-                get k at east-s1
-                get k at east-s2
+                get a at east-s1
+                wait 1s
+                get b at east-s2
+                wait 1s
+                get c at east-s1
                 """);
-System.out.println("TOLD " + told);
-        assertThat(told).contains("put k 1\n  ok");
+
+        assertThat(told).contains("put a 1\n  ok\nput b 2\n  ok\nput c 3\n  ok");
         assumeFalse(told.contains(Story.BROKEN + "P2"), "expected to fail: a read asks only two replicas");
         assertThat(told).doesNotContain(Story.BROKEN);
     }

@@ -79,7 +79,8 @@ final class BallotLosses {
 
     private List<String> sitesToAsk(List<String> all, Group view) {
         Stream<String> others = all.stream()
-                .filter(it -> !it.equals(site) && view.isIn(it) && !quorums.peers().isRetired(it))
+                .filter(it ->
+                        !it.equals(site) && view.isIn(it) && !quorums.peers().isRetired(it))
                 .filter(it -> Safeguard.SETTLING_ASKS_EVERY_SITE.holds());
         return Stream.concat(Stream.of(site), others).toList();
     }
