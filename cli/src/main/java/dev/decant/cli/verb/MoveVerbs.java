@@ -159,8 +159,8 @@ public final class MoveVerbs {
         Move move = which.find(change);
         boolean isEarlier = move.state() == State.SUPERSEDED && move.undoable();
         if (!isEarlier && !move.state().hasReached(State.PROMOTED)) {
-            throw ExitCode.REFUSED.because(
-                    "only a promoted move has an old copy, and this one is " + MoveText.state(move));
+            throw ExitCode.REFUSED.because("only a promoted move has an old copy, and this one is "
+                    + MoveText.state(move) + ". To expire an earlier move, give its id");
         }
         if (change.proceedsTo("erase the old copy of " + move.table() + " on " + MoveText.source(move)
                 + ", and give up the rollback")) {
