@@ -16,7 +16,7 @@ Read these first. Many of the others are about Cassandra, which is gone.
 6. [1480](1480-the-catalog-on-groups.md): the catalog lives on the same store.
 7. [1500](1500-a-fill-in-two-passes.md) and [1501](1501-the-steps-on-groups.md): a move is a fill and a carry.
 8. [1502](1502-agreement-as-an-age.md): how far the sites agree is an age, and a repair is a barrier.
-9. [1620](1620-the-upgrade-is-one-copy-below-the-catalog.md): the upgrade from Cassandra.
+9. [4000](4000-one-format-level-with-a-floor-on-the-nodes.md): one format level, which only rises.
 
 ## The design
 
@@ -995,3 +995,26 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [3891](3891-a-rollback-floods-a-feed.md) A rollback floods a feed.
 - [3805](3805-a-guests-move-stalled-under-a-lag.md) A guest's move stalled under a lag.
 - [3806](3806-costs-runs-and-leads-of-0-6-0.md) Costs, runs and leads of 0.6.0.
+
+## Release 0.7.0
+
+- [4000](4000-one-format-level-with-a-floor-on-the-nodes.md) One format level, with a floor on the nodes.
+- [4020](4020-cassandra-goes-by-way-of-0-6-0.md) A cluster on Cassandra goes by way of 0.6.0.
+- [4021](4021-what-a-revocation-cannot-reach.md) What a revocation can and cannot reach.
+- [4022](4022-what-rocksdb-systemd-and-netty-really-do.md) What RocksDB, systemd and Netty really do.
+- [4040](4040-where-the-tests-cpu-goes.md) Where the tests' CPU goes.
+- [4041](4041-claims-that-follow-use.md) Claims that follow use, and rare paths by stories.
+- [4060](4060-a-table-has-one-home.md) A table has one home.
+- [4080](4080-a-failed-write-enters-its-ballot.md) A failed write enters its key's ballot.
+- [4081](4081-the-row-is-the-ballots-witness.md) The row is its ballots' witness.
+- [4082](4082-lost-ballots-end-their-rows.md) Lost ballots end their rows.
+- [4083](4083-a-reservation-signs-its-write.md) A reservation signs its write.
+- [4100](4100-rows-from-another-site-are-foretold.md) Rows from another site are foretold.
+- [4101](4101-a-replica-that-may-have-been-resumed-is-asked-last.md) A replica that may have been resumed is asked last.
+- [4102](4102-a-new-sites-files-choose-its-side.md) A new site's files choose its side.
+- [4120](4120-a-collection-waits-until-it-is-alone.md) A collection waits until it is alone.
+- [4121](4121-an-old-folder-is-kept-aside.md) An old folder is kept aside.
+- [4140](4140-work-that-follows-writes-has-an-allowance.md) Work that follows writes has an allowance.
+- [4141](4141-the-idle-class-is-only-lent.md) The idle class is only lent.
+- [4160](4160-every-guest-records-the-logs-that-a-table-leaves.md) Every guest records the logs that a table leaves.
+- [4161](4161-the-benchmarks-of-moves-count-in-turns.md) The benchmarks of moves count in turns.
