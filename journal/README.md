@@ -1018,3 +1018,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [4141](4141-the-idle-class-is-only-lent.md) The idle class is only lent.
 - [4160](4160-every-guest-records-the-logs-that-a-table-leaves.md) Every guest records the logs that a table leaves.
 - [4161](4161-the-benchmarks-of-moves-count-in-turns.md) The benchmarks of moves count in turns.
+- [4162](4162-what-the-fixes-of-0-7-0-cost.md) What the fixes of 0.7.0 cost.
