@@ -10,7 +10,7 @@ So the machine's load depended on how stale that file was, and refreshing it wou
 - **The lint as a job.** Chosen. Error Prone, NullAway and the format check took 262 s on four cores, of which they kept 1.9 busy, since each module waits for those below it. Every test waited for that.
   A build without them takes about 40 s there. The price is a second compilation, and that a warning no longer ends the run early.
 
-**No whole run had been made when this was written.** The replay gives 27 minutes for 37,000 core-seconds, and 22 for 30,000, without the build.
+The replay gave 27 minutes for 37,000 core-seconds, and 22 for 30,000, without the build. **A whole run of b1952c68 took 26 minutes with the build,** where 1827d500 took 38. Its 189 jobs used 33,000 core-seconds and kept 21 of 32 cores busy, while the host took 6 to 12% of the time when sampled. That run still went by the old `costs.txt`, whose claims add up to 51,000. Fresh costs start jobs closer together, so they should be tried in a whole run before they are kept.
 
 ## Rare paths
 
