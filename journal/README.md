@@ -1019,3 +1019,4 @@ Each known issue was fixed, or tried and argued. Then someone else attacked each
 - [4160](4160-every-guest-records-the-logs-that-a-table-leaves.md) Every guest records the logs that a table leaves.
 - [4161](4161-the-benchmarks-of-moves-count-in-turns.md) The benchmarks of moves count in turns.
 - [4162](4162-what-the-fixes-of-0-7-0-cost.md) What the fixes of 0.7.0 cost.
+- [4163](4163-the-checks-of-the-first-fixes-of-0-7-0.md) The checks of the first fixes of 0.7.0.
