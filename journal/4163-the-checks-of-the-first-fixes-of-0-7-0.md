@@ -1,6 +1,6 @@
 # The checks of the first fixes of 0.7.0
 
-All of these ran on b1952c68. Only documents changed after it.
+All of these ran on b1952c68. After it, only documents and the rolling restart's case changed.
 
 | check | result |
 | --- | --- |

@@ -92,12 +92,12 @@ async function storeEverything() {
   const checks = await Promise.all([history(old), newerKinds()]);
   const {id} = await accepted('POST', '/v1/repairs', {});
   must(await within(240, async () => (await accepted('GET', `/v1/repairs/${id}`)).state === 'done'), 'the repair did not end');
-  return async () => {
+  return Object.assign(async () => {
     for (const check of checks) await check();
     // A replica that could not be read would be rebuilt from the others, and no answer would show that.
     const trouble = spawnSync('grep', ['-rhE', '"(invariant-broken|fact-unreadable|replica-set-aside)"', `${dir}/logs`], {encoding: 'utf8'}).stdout;
     promise(!trouble, trouble);
-  };
+  }, {useReservation: checks[0].useReservation});
 }
 
 module.exports = {THIS_RELEASE, urlOf, install, uninstall, awaitThisRelease, awaitEarlierRelease, awaitRise, storeEverything};

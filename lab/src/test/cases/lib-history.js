@@ -24,7 +24,16 @@ async function history(old) {
   const had = new Map(await Promise.all([kept, moved, reborn].map(async path => [path, await contents(east, path)])));
   const audit = async () => (await answer(east, 'GET', '/v1/audit?limit=1000')).json.entries, audited = await audit();
 
-  return async () => {
+  // It lasts only ten minutes, so a long case uses it ahead of the check. That leaves the table as it was.
+  let isUsed = false;
+  async function useReservation() {
+    if (isUsed) return;
+    isUsed = true;
+    same((await answer(east, 'PUT', `${kept}/docs/reserved?reservation=${reservation}`, {n: 3})).status, 200, 'a reservation');
+    await answer(east, 'DELETE', `${kept}/docs/reserved`);
+  }
+
+  return Object.assign(async () => {
     for (const server of [east, west]) {
       for (const [path, documents] of had) same(await contents(server, path), documents, `${path} in ${server.site}`);
       same(await contents(server, gone, '&deleted=true'), goneHad, 'the deleted table');
@@ -40,14 +49,14 @@ async function history(old) {
     same((await answer(west, 'GET', reborn)).status, 200, 'the table after a repeated deletion');
     decant('restore', `${dir}/backup`, '--table', 'kept', '--as', 'restored');
     same(await contents(east, '/v1/tables/restored'), had.get(kept), 'the restored backup');
-    same((await answer(east, 'PUT', `${kept}/docs/reserved?reservation=${reservation}`, {n: 3})).status, 200, 'a reservation');
+    await useReservation();
     const back = await answer(east, 'POST', `${moved}/moves/${retaining}/cancel`);
     same(back.status, 202, 'a rollback');
     await reaches(east, moved, back.json.id, 'promoted');
     await answer(east, 'POST', `${moved}/moves/${back.json.id}/expire`);
     await reaches(east, moved, back.json.id, 'purged');
     for (const server of [east, west]) same(await contents(server, moved), had.get(moved), 'the table after its rollback');
-  };
+  }, {useReservation});
 }
 const issue = async (server, name) => (await answer(server, 'POST', '/v1/tokens', {name, role: 'reader'})).json;
 

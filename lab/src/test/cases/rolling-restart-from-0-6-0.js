@@ -81,10 +81,7 @@ probe('rolling-restart-from-0-6-0', async () => {
   const isShown = releases => cluster().processes.every(p => releases[p.name] === (sleepers.some(it => it.name === p.name) ? '0.6.0' : THIS_RELEASE));
   promise(await within(60, async () => isShown(await shown())), `the releases are shown as ${JSON.stringify(await shown())}`);
 
-  // Not at the very end, as the reservations that 0.6.0 has given last only ten minutes.
-  await check();
-  const stored = ['kept', 'moved', 'reborn', 'restored', 'ordered', 'held'].map(name => `/v1/tables/${name}`);
-  const storedHad = await Promise.all(stored.map(path => contents(east, path)));
+  await check.useReservation();
 
   // Only the hold keeps the level from rising now. Without it, it would take little more than a lease.
   signal(sleepers, 'SIGSTOP');
@@ -125,7 +122,5 @@ probe('rolling-restart-from-0-6-0', async () => {
   await (await useNewTable(east, 'risen-level'))(sleeper);
   await clients.finish(0);
   for (const server of [east, west]) same(await contents(server, restless), had, `the moved table in ${server.site}`);
-  for (const server of [east, west]) same(await Promise.all(stored.map(path => contents(server, path))), storedHad, `what 0.6.0 had stored, in ${server.site}`);
-  const trouble = logged('"(fact-unreadable|replica-set-aside)"');
-  promise(!trouble, trouble);
+  await check();
 });
