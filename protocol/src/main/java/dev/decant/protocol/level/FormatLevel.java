@@ -9,11 +9,13 @@ import dev.decant.protocol.row.Coded;
 public enum FormatLevel implements Coded {
     /** What release 0.6.0 reads. That release knows no levels, so this one is never stored or sent. */
     V3(3),
-    /** What release 0.7.0 has added. */
-    V4(4);
+    /** What the first builds of 0.7.0, up to c3ad84e4, have added: homes, foretold rows and reservations' digests. */
+    V4(4),
+    /** What 0.7.0 has added since. */
+    V5(5);
 
     public static final FormatLevel OLDEST = V3;
-    public static final FormatLevel LATEST = V4;
+    public static final FormatLevel LATEST = V5;
 
     private final int code;
 
