@@ -212,7 +212,28 @@ final class BatchDriver {
                 bytes,
                 holds,
                 moving,
+                steps(moves),
                 progress);
+    }
+
+    private static Map<String, Spread> steps(List<JsonNode> moves) {
+        Map<String, Map<String, Double>> confirmed = new TreeMap<>();
+        for (JsonNode move : moves) {
+            for (JsonNode fact : move.path("timeline")) {
+                String name =
+                        move.path("table").asText() + " in " + fact.path("site").asText();
+                confirmed
+                        .computeIfAbsent(fact.path("step").asText(), step -> new TreeMap<>())
+                        .put(name, secondsAt(fact));
+            }
+        }
+        Map<String, Spread> steps = new TreeMap<>();
+        confirmed.forEach((step, times) -> steps.put(step, Spread.of(times)));
+        return steps;
+    }
+
+    private static double secondsAt(JsonNode fact) {
+        return Instant.parse(fact.path("at").asText()).toEpochMilli() / 1e3;
     }
 
     /** The listing has the latest first, and is dear, so it is read once and no further than needed. */
@@ -241,7 +262,7 @@ final class BatchDriver {
         return move.path("timeline")
                 .valueStream()
                 .filter(fact -> fact.path("step").asText().equals(step))
-                .mapToDouble(fact -> Instant.parse(fact.path("at").asText()).toEpochMilli() / 1e3)
+                .mapToDouble(BatchDriver::secondsAt)
                 .summaryStatistics();
     }
 

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param unfinished what the batch had not done in time, or empty
  * @param holds when each hold began that every site took
  * @param moving by table
+ * @param steps when the sites confirmed each step of each move
  */
 record BatchTimeline(
         String name,
@@ -25,6 +26,7 @@ record BatchTimeline(
         long bytes,
         List<Long> holds,
         Map<String, Period> moving,
+        Map<String, Spread> steps,
         List<Progress> progress) {
     static final int SLOT_SECONDS = 8;
     static final int ROUND_SECONDS = 3 * SLOT_SECONDS;

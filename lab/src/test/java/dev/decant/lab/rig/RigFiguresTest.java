@@ -163,6 +163,7 @@ class RigFiguresTest {
                 5_100_000_000L,
                 holds,
                 Map.of("moves", new Period(began + 10, began + 20)),
+                Map.of(),
                 List.of());
     }
 
