@@ -491,6 +491,7 @@ paths:
                 shards: {$ref: "#/components/schemas/Shards"}
                 retain: {$ref: "#/components/schemas/Duration"}
                 hold: {type: boolean, description: Stop at consistent until promoted by hand.}
+                priority: {type: integer, minimum: -9, maximum: 9, default: 0, description: "A higher one gets the budget and the rate first, also from moves that are already copying. One above 0 also takes the table from a batch's move of a lower priority that is not yet `mirroring`."}
                 collect: {type: string, pattern: "^[0-9.]+(ms|s|m|h|d)$", description: "Drop the deletion markers that are older than this. Reservations that old then get `410`. The move stays `queued` until the table has no other copy, and each of its replicas has answered or been replaced."}
       responses:
         "202": {$ref: "#/components/responses/Move"}
@@ -1431,6 +1432,7 @@ components:
         cancellable: {type: boolean, description: "Whether a cancel or rollback would be taken, with an Idempotency-Key or without. If it is false, one with a key gets 409."}
         hold: {type: boolean}
         released: {type: boolean, description: Whether an operator has told this held move to be promoted.}
+        priority: {type: integer}
         retain: {$ref: "#/components/schemas/Duration"}
         collect: {type: [string, "null"], description: The age beyond which it drops deletion markers.}
         erased: {type: boolean, description: "Whether it collects, and no node's files hold those keys or their documents any more. From `purged` until then, `waitingFor` says why not."}

@@ -33,6 +33,7 @@ public record Move(
         String kind,
         boolean hold,
         boolean released,
+        int priority,
         String retain,
         String collect,
         boolean erased,

@@ -9,13 +9,24 @@ import org.jspecify.annotations.Nullable;
  * @param retain how long the old copy is kept for a rollback
  * @param hold whether to stop at {@code consistent} until promoted by hand
  * @param collect the age beyond which deletion markers are dropped. With it, the table may keep its shape
+ * @param priority from -9 to 9. A higher one goes first. One above 0 also takes the table from a batch that is not mirroring it yet
  */
 public record MoveRequest(
         @Nullable String placement,
         @Nullable Integer shards,
         @Nullable Duration retain,
         boolean hold,
-        @Nullable Duration collect) {
+        @Nullable Duration collect,
+        int priority) {
+    public MoveRequest(
+            @Nullable String placement,
+            @Nullable Integer shards,
+            @Nullable Duration retain,
+            boolean hold,
+            @Nullable Duration collect) {
+        this(placement, shards, retain, hold, collect, 0);
+    }
+
     public MoveRequest(@Nullable String placement, @Nullable Integer shards, @Nullable Duration retain, boolean hold) {
         this(placement, shards, retain, hold, null);
     }
@@ -30,14 +41,18 @@ public record MoveRequest(
     }
 
     public MoveRequest retaining(Duration retain) {
-        return new MoveRequest(placement, shards, retain, hold, collect);
+        return new MoveRequest(placement, shards, retain, hold, collect, priority);
     }
 
     public MoveRequest held() {
-        return new MoveRequest(placement, shards, retain, true, collect);
+        return new MoveRequest(placement, shards, retain, true, collect, priority);
     }
 
     public MoveRequest collecting(Duration age) {
-        return new MoveRequest(placement, shards, retain, hold, age);
+        return new MoveRequest(placement, shards, retain, hold, age, priority);
+    }
+
+    public MoveRequest withPriority(int priority) {
+        return new MoveRequest(placement, shards, retain, hold, collect, priority);
     }
 }

@@ -71,7 +71,8 @@ public final class Moves {
                 @Nullable Integer shards,
                 @Nullable String retain,
                 boolean hold,
-                @Nullable String collect) {}
+                @Nullable String collect,
+                @Nullable Integer priority) {}
         return Request.post("tables", table.name(), "moves")
                 .query("tableId", table.id())
                 .body(new Order(
@@ -79,6 +80,8 @@ public final class Moves {
                         move.shards(),
                         Request.spell(move.retain()),
                         move.hold(),
-                        Request.spell(move.collect())));
+                        Request.spell(move.collect()),
+                        // A server of an earlier release refuses the field.
+                        move.priority() == 0 ? null : move.priority()));
     }
 }

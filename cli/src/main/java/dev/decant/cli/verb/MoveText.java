@@ -47,6 +47,7 @@ final class MoveText {
                                 .formatted(move.kind(), move.orderedBy(), move.orderedIn(), move.orderedAt()))
                 .field("batch", move.batch())
                 .field("collect", move.collect())
+                .field("priority", move.priority() == 0 ? null : move.priority())
                 .row("state", state(move))
                 .row(
                         "progress",

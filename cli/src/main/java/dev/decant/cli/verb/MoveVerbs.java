@@ -65,6 +65,12 @@ public final class MoveVerbs {
                             description = "Drop the markers of older deletions, and erase their keys.")
                     Duration collect,
             @Option(
+                            names = "--priority",
+                            paramLabel = "N",
+                            defaultValue = "0",
+                            description = "From -9 to 9 (default 0). A higher one goes first, also ahead of a batch.")
+                    int priority,
+            @Option(
                             names = "--idempotency-key",
                             paramLabel = "KEY",
                             description = "Commands with the same key start one move.")
@@ -74,11 +80,11 @@ public final class MoveVerbs {
         if (placement == null && shards == null && collect == null) {
             throw ExitCode.USAGE.because("give --placement, --shards or both");
         }
+        var request = new MoveRequest(placement, shards, retain, hold, collect, priority);
         if (change.isDryRun()) {
-            change.show(rehearse(change, table, placement, shards, retain, collect), BatchText::preview);
+            change.show(rehearse(change, table, request), BatchText::preview);
             return;
         }
-        var request = new MoveRequest(placement, shards, retain, hold, collect);
         Move move = change.client()
                 .moves()
                 .start(table, request, key == null ? UUID.randomUUID().toString() : key)
@@ -202,15 +208,18 @@ public final class MoveVerbs {
     }
 
     /** The server checks it as a plan of one line. A plan may leave a table where it is, but a move may not. */
-    private static Preview rehearse(
-            CommandSession session, String table, String placement, Integer shards, Duration retain, Duration collect) {
-        String plan = "%s%s%s%s%s"
+    private static Preview rehearse(CommandSession session, String table, MoveRequest request) {
+        Duration collect = request.collect();
+        String plan = "%s%s%s%s%s priority=%d"
                 .formatted(
                         table,
-                        placement == null ? "" : " placement=" + placement,
-                        shards == null ? "" : " shards=" + shards,
-                        retain == null ? "" : " retain=" + retain.toMillis() + "ms",
-                        collect == null ? "" : " collect=" + collect.toMillis() + "ms");
+                        request.placement() == null ? "" : " placement=" + request.placement(),
+                        request.shards() == null ? "" : " shards=" + request.shards(),
+                        request.retain() == null
+                                ? ""
+                                : " retain=" + request.retain().toMillis() + "ms",
+                        collect == null ? "" : " collect=" + collect.toMillis() + "ms",
+                        request.priority());
         try {
             // Under a name of its own, or it would be taken for an earlier batch of the same line.
             Preview preview = session.client()

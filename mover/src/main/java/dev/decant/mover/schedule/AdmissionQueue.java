@@ -93,7 +93,18 @@ final class AdmissionQueue {
             Predicate<Set<Long>> fits = underWay.room().orElse(none -> false);
             boolean hasSpare = !crowded.isEmpty()
                     && underWay.taken().stream().filter(it -> !isStalled(it)).count() < width.getAsInt();
-            return ticket -> (hasSpare || fits.test(ticket.groups)) && !isStalled(ticket);
+            int lowest = lowestThatFills();
+            return ticket -> (hasSpare || ticket.priority > lowest || fits.test(ticket.groups)) && !isStalled(ticket);
+        }
+
+        /** A move has room if those of at least its priority do not fill the lane, so that it never waits for lower ones. */
+        private int lowestThatFills() {
+            return underWay.taken().stream()
+                    .map(Ticket::priority)
+                    .sorted(Comparator.reverseOrder())
+                    .skip(width.getAsInt() - 1L)
+                    .findFirst()
+                    .orElse(Integer.MAX_VALUE);
         }
 
         Optional<Ticket> next() {

@@ -53,7 +53,7 @@ final class BatchItemExecutor {
         return moves.start(item.move().table(), requestOf(item), header.origin().by(), detailed)
                 .thenCompose(move -> judge(item, move, desired))
                 .exceptionallyCompose(failure -> Async.cause(failure) instanceof RequestRefused refusal
-                        ? refused(item, refusal)
+                        ? refused(item, desired, refusal)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -115,7 +115,7 @@ final class BatchItemExecutor {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Seen> refused(BatchItem item, RequestRefused refusal) {
+    private CompletableFuture<Seen> refused(BatchItem item, DesiredState desired, RequestRefused refusal) {
         return switch (refusal.code()) {
             case "same-shape" ->
                 lookAtPromoted(item)
@@ -133,9 +133,25 @@ final class BatchItemExecutor {
                                         : item.refused(requireNonNull(refusal.getMessage()))));
             // It went on while the batch was steering it, and the next look will tell how.
             case "move-superseded" -> ended(item);
+            case "move-in-progress" -> awaitIfMoreUrgent(item, desired, refusal);
 
             default -> ended(item.refused(requireNonNull(refusal.getMessage())));
         };
+    }
+
+    /** A line waits for a more urgent move of its table, and is ordered once that is promoted. */
+    private CompletableFuture<Seen> awaitIfMoreUrgent(BatchItem item, DesiredState desired, RequestRefused refusal) {
+        return catalog.load(item.table())
+                .thenApply(facts -> item.move()
+                        .table()
+                        .in(facts)
+                        .map(TableIncarnation::top)
+                        .filter(top -> MoveCommands.isMoreUrgent(
+                                top.order().terms(), requestOf(item).terms()))
+                        .map(top -> new Seen(
+                                desired.isCancel() ? item.at(BatchItem.Stage.CANCELLED) : item, Optional.empty()))
+                        .orElseGet(
+                                () -> new Seen(item.refused(requireNonNull(refusal.getMessage())), Optional.empty())));
     }
 
     /** Whether the line's move was the last to be promoted before its table was deleted. */

@@ -6,7 +6,9 @@ import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.plan.MovePlan.Problem;
+import dev.decant.operations.tables.MoveCommands;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableIncarnation;
@@ -63,7 +65,9 @@ public record PlanValidator(List<Checked> moves, List<Problem> problems) {
         }
         String placement = open.get();
         int shards = move.shards().orElse(from.shards());
-        if (!incarnation.get().top().reached(Step.PROMOTED)) {
+        Order.Terms terms = new Order.Terms(move.retain(), move.hold(), move.priority(), "", move.collect());
+        if (!incarnation.get().top().reached(Step.PROMOTED)
+                && !MoveCommands.overtakes(terms, incarnation.get().top())) {
             return object(
                     move, "table " + move.table().name() + " is moving already; wait for that move, or cancel it");
         }

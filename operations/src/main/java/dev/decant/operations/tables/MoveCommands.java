@@ -361,7 +361,7 @@ public final class MoveCommands {
         String placement = commandQueue.resolve(request.placement().orElse(primary.placement()));
         int shards = request.shards().orElse(primary.shards());
         TableCommandQueue.checkShards(shards);
-        if (!incarnation.top().reached(Step.PROMOTED)) {
+        if (!incarnation.top().reached(Step.PROMOTED) && !overtakes(request.terms(), incarnation.top())) {
             throw notPromoted(incarnation.top());
         }
         if (request.terms().collect().isEmpty()
@@ -392,6 +392,23 @@ public final class MoveCommands {
                 request.terms(),
                 origin,
                 incarnation.stillRetained(settings.sites()));
+    }
+
+    /**
+     * Whether an order on these terms takes the table from a batch's move, on which no client depends yet. The batch's move may be
+     * further on in another site. The two orders then race, as any two do that are given at once.
+     */
+    public static boolean overtakes(Order.Terms terms, OrderState open) {
+        Order other = open.order();
+        return isMoreUrgent(terms, other.terms())
+                && !other.terms().batch().isEmpty()
+                && !open.reached(Step.MIRRORING)
+                && !other.collects()
+                && terms.collect().isEmpty();
+    }
+
+    public static boolean isMoreUrgent(Order.Terms one, Order.Terms other) {
+        return one.priority() > Math.max(0, other.priority());
     }
 
     /** A site may hear of a table's move before it hears that the table's creation was promoted. */

@@ -36,7 +36,13 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
      * With {@code hold} the move stops at consistent, so that an operator picks the moment of the switch. Off, since it
      * then never ends unattended. Turn it on to look at the copy first. Not measured; journal 0005.
      */
-    record Wanted(String placement, Integer shards, Duration retain, Boolean hold, Duration collect) {}
+    record Wanted(String placement, Integer shards, Duration retain, Boolean hold, Duration collect, Integer priority) {
+        Wanted {
+            if (priority != null && (priority < -9 || priority > 9)) {
+                throw new IllegalArgumentException("\"priority\" must be from -9 to 9");
+            }
+        }
+    }
 
     @Override
     public void addTo(Routes routes) {
@@ -72,7 +78,7 @@ public record MoveRoutes(MoveCommands moves) implements RouteGroup {
         Order.Terms terms = new Order.Terms(
                 requireNonNullElse(wanted.retain(), InputValidation.USUAL_RETAIN),
                 requireNonNullElse(wanted.hold(), false),
-                0,
+                requireNonNullElse(wanted.priority(), 0),
                 "",
                 Optional.ofNullable(wanted.collect()));
         MoveRequest request = new MoveRequest(

@@ -83,8 +83,13 @@ final class BatchOperators {
         StringBuilder text = new StringBuilder("batch " + name + "\n");
         int first = random.nextInt(tables.size());
         for (String table : tables.subList(first, Math.min(tables.size(), first + 1 + random.nextInt(3)))) {
-            text.append("%s placement=%s shards=%s retain=0s hold=%s\n"
-                    .formatted(table, placements.anyName(), random.oneOf(16, 32), random.chance(0.1)));
+            text.append("%s placement=%s shards=%s retain=0s hold=%s priority=%s\n"
+                    .formatted(
+                            table,
+                            placements.anyName(),
+                            random.oneOf(16, 32),
+                            random.chance(0.1),
+                            random.oneOf(0, 0, 0, 5)));
         }
         return MovePlan.parse(text.toString());
     }
