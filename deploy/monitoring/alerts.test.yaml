@@ -105,6 +105,16 @@ tests:
         eval_time: 190m
         exp_samples: [{labels: '{alertname="DecantRingAtRisk", ring="cold"}', value: 1}]
 
+  - name: one ring has no room to rebuild a node, and another lacks it only for a while
+    interval: 1m
+    input_series:
+      - {series: 'decant_ring_replicas_without_room{site="a", ring="hot", instance="m1"}', values: 2+0x20}
+      - {series: 'decant_ring_replicas_without_room{site="a", ring="cold", instance="m1"}', values: 0+0x10 2+0x9}
+    promql_expr_test:
+      - expr: count by (alertname, ring) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="DecantNoRoomToRebuild", ring="hot"}', value: 1}]
+
   - name: one move waits for a site, one is held, and one copies for an hour and then stops
     interval: 1m
     input_series:

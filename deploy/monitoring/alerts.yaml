@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: "Storage node {{ $labels.node }} is over 90% full, and will soon refuse writes."
 
+      - alert: DecantNoRoomToRebuild
+        expr: min by (site, ring) (decant_ring_replicas_without_room) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "If a node of ring {{ $labels.ring }} in {{ $labels.site }} died, some of its replicas would fit on no other disk. Apply `decant plan rebalance`, or add nodes."
+
       - alert: DecantRingOutage
         expr: max by (site, ring) (decant_ring_failures_to_outage) == 0
         labels: {severity: page}

@@ -5,36 +5,40 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.PlacementGroups;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Founder;
+import dev.decant.store.catalog.GroupSizes;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Gives a placement more groups once its ring has grown, so that they stay small enough to share out. It waits until the new nodes
- * have taken their replicas. Two movers that do this at once only make a few groups too many.
+ * Gives a placement more groups once its ring has grown or begins to fill, so that they stay small enough to share out and to rebuild.
+ * It waits until any new nodes have taken their replicas. Two movers that do this at once only make a few groups too many.
  */
 public final class GroupMaker {
     private static final int OFFERS_AT_ONCE = 16;
 
     private final StoreClient store;
     private final Settings settings;
-    private final BooleanSupplier isInCharge;
+    private final Supplier<Optional<SiteSurvey>> lastLook;
     private final NodeReports reports;
     private final Founder founder;
 
-    public GroupMaker(StoreClient store, Settings settings, BooleanSupplier isInCharge) {
+    /** @param lastLook at this site's nodes, which is empty unless this mover is in charge of them */
+    public GroupMaker(StoreClient store, Settings settings, Supplier<Optional<SiteSurvey>> lastLook) {
         this.store = store;
         this.settings = settings;
-        this.isInCharge = isInCharge;
+        this.lastLook = lastLook;
         this.reports = new NodeReports(store);
         this.founder = new Founder(store);
     }
@@ -44,23 +48,35 @@ public final class GroupMaker {
     }
 
     private CompletableFuture<?> round() {
-        if (!settings.sites().get(0).equals(settings.site()) || !isInCharge.getAsBoolean()) {
+        return lastLook.get().map(this::round).orElseGet(Async::done);
+    }
+
+    /** Only a site that holds a placement sees how much is in it. */
+    private boolean isFirstSiteOf(Placement placement) {
+        return settings.sites().stream().filter(placement::isIn).findFirst().equals(Optional.of(settings.site()));
+    }
+
+    private CompletableFuture<Void> round(SiteSurvey survey) {
+        List<Placement> own = settings.placements().all().stream()
+                .filter(it -> !it.closed() && isFirstSiteOf(it))
+                .toList();
+        if (own.isEmpty()) {
             return Async.done();
         }
         return store.directory()
                 .nodes(store.metadata()::poll)
                 .thenCompose(nodes -> store.nodes()
                         .standings(store.metadata()::poll)
-                        .thenCompose(standings -> Async.map(
-                                settings.placements().all().stream()
-                                        .filter(it -> !it.closed())
-                                        .toList(),
+                        .thenCompose(standings -> Async.forEach(
+                                own,
+                                own.size(),
                                 placement -> attend(
                                         placement,
                                         nodes.stream()
                                                 .filter(it -> serves(it, placement))
                                                 .toList(),
-                                        standings))));
+                                        standings,
+                                        survey))));
     }
 
     private boolean serves(NodeRef node, Placement placement) {
@@ -69,7 +85,8 @@ public final class GroupMaker {
                 && !store.charters().shutsOut(node.site());
     }
 
-    private CompletableFuture<Void> attend(Placement placement, List<NodeRef> ring, NodeRegister.Standings standings) {
+    private CompletableFuture<Void> attend(
+            Placement placement, List<NodeRef> ring, NodeRegister.Standings standings, SiteSurvey survey) {
         List<NodeRef> settled = ring.stream()
                 .filter(it -> standings.of(it).stage() == Standing.Stage.SETTLED)
                 .toList();
@@ -79,11 +96,13 @@ public final class GroupMaker {
                 .mapToInt(List::size)
                 .max()
                 .orElse(0);
-        if (placement.groups().isEmpty() || !Founder.isShort(placement.groups().size(), most)) {
+        int each = replicasPerNode(survey, placement, most);
+        int wanted = GroupSizes.groups(most, each);
+        if (placement.groups().isEmpty() || placement.groups().size() >= wanted) {
             return Async.done();
         }
         return PlacementGroups.of(store, placement)
-                .thenCompose(offered -> offered.isEmpty() || !Founder.isShort(offered.size(), most)
+                .thenCompose(offered -> offered.isEmpty() || offered.size() >= wanted
                         ? Async.done()
                         : reports.ask(Stream.concat(settled.stream(), passing.stream())
                                         .toList())
@@ -92,13 +111,32 @@ public final class GroupMaker {
                                         : grow(
                                                 placement,
                                                 offered,
+                                                each,
                                                 settled.stream()
                                                         .filter(it -> heard.containsKey(it.name()))
                                                         .toList())));
     }
 
+    private static int replicasPerNode(SiteSurvey survey, Placement placement, int nodes) {
+        Set<Long> groups = survey.groups().stream()
+                .filter(it -> it.placement().equals(placement.name()))
+                .map(Group::id)
+                .collect(Collectors.toSet());
+        List<NodeCalls.Report> ring = survey.reports().values().stream()
+                .filter(it -> it.node().ring().equals(placement.ring())
+                        && survey.stageOf(it.node()).takesReplicas())
+                .toList();
+        long bytes = ring.stream()
+                .flatMap(it -> it.replicas().stream())
+                .filter(it -> groups.contains(it.id().group()))
+                .mapToLong(NodeCalls.ReplicaReport::bytes)
+                .sum();
+        return GroupSizes.replicasPerNode(nodes, GroupSizes.usualDisk(ring), bytes / Math.max(1, ring.size()));
+    }
+
     /** It goes on with the groups that an earlier try has recorded. */
-    private CompletableFuture<Void> grow(Placement placement, List<Group> offered, List<NodeRef> nodes) {
+    private CompletableFuture<Void> grow(
+            Placement placement, List<Group> offered, int replicasPerNode, List<NodeRef> nodes) {
         Set<Long> inUse = offered.stream().map(Group::id).collect(Collectors.toSet());
         return store.directory()
                 .groupIds()
@@ -111,7 +149,7 @@ public final class GroupMaker {
                 .thenCompose(known -> Async.forEach(
                                 known, OFFERS_AT_ONCE, it -> store.directory().readGroup(it.id()))
                         .thenCompose(read -> founder.addGroups(
-                                known.stream().map(store.directory()::remember).toList(), nodes))
+                                known.stream().map(store.directory()::remember).toList(), nodes, replicasPerNode))
                         .thenApply(added -> Stream.concat(known.stream(), added.stream())
                                 .filter(it -> !inUse.contains(it.id()))
                                 .toList()))

@@ -44,7 +44,7 @@ public final class NodeKeeper {
     private final OtherCatalogs otherCatalogs;
     private final Map<String, Long> emptiedAt = new HashMap<>();
     private Silences silences = new Silences();
-    private NodeRegister.Standings seen = NodeRegister.Standings.NONE;
+    private Optional<SiteSurvey> lastLook = Optional.empty();
     private long lookedAt;
     private int nodes;
     private boolean isBusy;
@@ -68,10 +68,19 @@ public final class NodeKeeper {
                 this::round);
     }
 
+    /** It is empty unless this mover is in charge. */
+    public Optional<SiteSurvey> lastLook() {
+        return lastLook.filter(any -> isInCharge.getAsBoolean());
+    }
+
+    private NodeRegister.Standings seen() {
+        return lastLook.map(SiteSurvey::standings).orElse(NodeRegister.Standings.NONE);
+    }
+
     private CompletableFuture<Void> round() {
         if (!isInCharge.getAsBoolean()) {
             silences = new Silences();
-            seen = NodeRegister.Standings.NONE;
+            lastLook = Optional.empty();
             isBusy = false;
             return Async.done();
         }
@@ -84,7 +93,7 @@ public final class NodeKeeper {
                     return standings;
                 })
                 .thenCompose(standings ->
-                        isBusy || !standings.equals(seen) || sinceLastLook().compareTo(lookEvery()) >= 0
+                        isBusy || !standings.equals(seen()) || sinceLastLook().compareTo(lookEvery()) >= 0
                                 ? surveyor.glance(store.access().site()).thenCompose(this::act)
                                 : Async.done());
     }
@@ -107,7 +116,7 @@ public final class NodeKeeper {
                 .toList();
         RingGauges.post(store, survey);
         lookedAt = store.loop().nanos();
-        seen = survey.standings();
+        lastLook = Optional.of(survey);
         nodes = survey.nodes().size();
         isBusy = !next.isEmpty()
                 || !onTheirWay.isEmpty()

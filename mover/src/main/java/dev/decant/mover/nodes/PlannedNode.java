@@ -60,7 +60,12 @@ final class PlannedNode {
     }
 
     boolean hasRoom(long bytes, boolean isUrgent) {
-        return free - bytes >= capacity / SPARE_PARTS / (isUrgent ? 2 : 1);
+        return bytes <= (isUrgent ? roomForTheLost() : free - capacity / SPARE_PARTS);
+    }
+
+    /** What it can take of replicas that are missing. */
+    long roomForTheLost() {
+        return free - capacity / SPARE_PARTS / 2;
     }
 
     boolean holds(String placement) {

@@ -3,6 +3,7 @@ package dev.decant.mover.nodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.store.call.NodeCalls;
+import dev.decant.store.catalog.GroupPlanner;
 import dev.decant.store.catalog.NodeRegister;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Holder;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -57,6 +59,16 @@ final class PaperSite {
                 .toList();
         groups.put(id, new Group(id, placement, false, 3, holders));
         bytes.put(id, size);
+    }
+
+    /** As the real planner would make them, each with an even share of what a node holds. */
+    void addPlannedGroups(int replicasPerNode, long bytesPerNode) {
+        new GroupPlanner(nodes(), "ring", List.of(SITE), replicasPerNode)
+                .planBeside(List.of(), new Group(0, "hot", false, 0, List.of()), List.of(SITE), new SplittableRandom(1))
+                .forEach(it -> {
+                    groups.put(it.id(), it);
+                    bytes.put(it.id(), bytesPerNode / replicasPerNode);
+                });
     }
 
     List<NodeRef> nodes() {

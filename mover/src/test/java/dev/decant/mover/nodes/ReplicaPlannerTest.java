@@ -7,6 +7,7 @@ import static dev.decant.store.format.Standing.Stage.GIVEN_UP;
 import static dev.decant.store.format.Standing.Stage.SETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.store.catalog.GroupSizes;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Standing;
@@ -254,6 +255,50 @@ class ReplicaPlannerTest {
                 .hasSizeBetween(7, 9)
                 .doesNotHaveDuplicates();
         assertThat(site.isOnThreeRacks()).isTrue();
+    }
+
+    /** The sizing of the manual: 4 TB on each disk of 5.4 TB, and no spare node. */
+    @Test
+    void aDeadNodeOfAFullSizedSiteIsRebuiltOnEightOthersAtOnce() {
+        long disk = 54 * TB / 10;
+        PaperSite site = new PaperSite();
+        List<NodeRef> nodes = site.addNodes(1125, 3, disk, SETTLED);
+        site.addPlannedGroups(GroupSizes.replicasPerNode(nodes.size(), disk, 0), 4 * TB);
+        assertThat(Headroom.replicasWithNowhereToGo(site.survey(), "ring")).isZero();
+        NodeRef dead = nodes.get(0);
+        site.silence(dead);
+        SiteSurvey survey = site.survey();
+
+        assertThat(new ReplicaPlanner(survey, Set.of(dead.name())).next())
+                .allMatch(it -> it.bytes() == TB / 2)
+                .extracting(Succession::to)
+                .hasSize(8)
+                .doesNotHaveDuplicates();
+        assertThat(survey.groupsOn(dead).stream()
+                        .flatMap(it -> it.holders().stream())
+                        .map(Holder::node)
+                        .distinct())
+                .as("its neighbours, which are the sources")
+                .hasSizeGreaterThan(14);
+
+        site.settle(dead.name());
+        site.set(nodes.get(1), DRAINING);
+        assertThat(site.settle(dead.name())).hasSize(8);
+        assertThat(site.isOnThreeRacks()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 2, 60", "30, 2, 75", "30, 8, 75", "30, 8, 88", "6, 8, 75", "6, 8, 80"})
+    void theAlertFiresJustIfThePlannerWouldLeaveAReplicaUnbuilt(int nodes, int replicasPerNode, int percentFull) {
+        PaperSite site = new PaperSite();
+        NodeRef dead = site.addNodes(nodes, 3, 100 * TB, SETTLED).get(0);
+        site.addPlannedGroups(replicasPerNode, percentFull * TB);
+        int withNowhereToGo = Headroom.replicasWithNowhereToGo(site.survey(), "ring");
+
+        site.silence(dead);
+        site.settle(dead.name());
+
+        assertThat(withNowhereToGo > 0).isEqualTo(!site.survey().groupsOn(dead).isEmpty());
     }
 
     private static PaperSite ring(int nodes, int racks, int groups) {

@@ -16,11 +16,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Evens out the machines of one ring, by giving some tables other groups of their placements. It counts each table where it will be,
+ * Evens out the machines of one ring, and shrinks the groups that are too large to rebuild, by giving some tables other groups of their
+ * placements. It counts each table where it will be,
  * and no copy that is only retained, so a plan that has been applied shows at once.
  */
 final class RingBalancer {
@@ -65,6 +67,7 @@ final class RingBalancer {
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final Map<Long, Seating.Seats> groups = new LinkedHashMap<>();
     private final Map<Long, Double> targets = new HashMap<>();
+    private final Map<Long, Double> limits = new HashMap<>();
     private final Map<Long, Integer> placementOf = new HashMap<>();
     private final Map<Long, Double> groupBytes = new HashMap<>();
     private final Map<String, List<Seating.Seats>> emptiestFirst = new HashMap<>();
@@ -108,8 +111,14 @@ final class RingBalancer {
                         && open.contains(whereIs(it).placement()))
                 .toList();
         shareOut();
-        double before = furthest();
-        double after = before;
+        open.forEach(it -> limits.putAll(GroupLimits.of(
+                requireNonNull(survey.seatings().get(it)).groups(),
+                seats -> groupBytes.getOrDefault(seats.group(), 0.0))));
+        long tooLarge = groupsThatAreTooLarge();
+        long stillTooLarge = tooLarge;
+        double unevenBefore = unevenness();
+        double unevenAfter = unevenBefore;
+        double after = furthest();
         Map<TableSurvey.Table, Storage> kept = new LinkedHashMap<>(chosen);
         // A later round is what a second plan would do, and is kept on less.
         for (int round = 0;
@@ -123,14 +132,30 @@ final class RingBalancer {
                 break;
             }
             after = now;
+            unevenAfter = unevenness();
+            stillTooLarge = groupsThatAreTooLarge();
             kept = new LinkedHashMap<>(chosen);
         }
         kept.forEach((table, to) -> proposal.add(new PlanProposal.Line(
-                table, to, proposal.lineOf(table).map(PlanProposal.Line::why).orElse("to emptier nodes"))));
-        if (before > UNEVEN) {
+                table,
+                to,
+                proposal.lineOf(table)
+                        .map(PlanProposal.Line::why)
+                        .orElse(tooLarge > 0 ? "to smaller groups" : "to emptier nodes"))));
+        if (tooLarge > 0) {
+            proposal.note(
+                    "%d groups of ring %s are too large to be rebuilt in an hour and without a spare node, and after this plan %d"
+                                    .formatted(tooLarge, ring, stillTooLarge)
+                            + (stillTooLarge == 0
+                                    ? ""
+                                    : kept.isEmpty()
+                                            ? ": to do better, split its largest tables, or make room"
+                                            : ": plan again once the old copies are purged"));
+        }
+        if (unevenBefore > UNEVEN) {
             proposal.note("the nodes of ring %s are up to %.0f%% from their shares, and after this plan %.0f%%"
-                            .formatted(ring, 100 * before, 100 * after)
-                    + (after <= UNEVEN
+                            .formatted(ring, 100 * unevenBefore, 100 * unevenAfter)
+                    + (unevenAfter <= UNEVEN
                             ? ""
                             : deals < MOST_DEALS
                                     ? ": to do better, split its largest tables, or make room"
@@ -169,13 +194,18 @@ final class RingBalancer {
                                         .toArray(),
                                 groupBytes.getOrDefault(seats.group(), 0.0),
                                 largestShards.getOrDefault(seats.group(), 0.0),
-                                seats.hosts().stream().allMatch(it -> it.hasRoomFor(0))
-                                        ? Double.MAX_VALUE
-                                        : groupBytes.getOrDefault(seats.group(), 0.0)))
+                                mostFor(seats)))
                         .toList(),
                 machines.values().stream().mapToDouble(it -> it.share).toArray());
         IntStream.range(0, solved.length).forEach(it -> targets.put(all.get(it).group(), solved[it]));
         emptiestFirst.clear();
+    }
+
+    private double mostFor(Seating.Seats seats) {
+        double limit = limits.getOrDefault(seats.group(), Double.MAX_VALUE);
+        return seats.hosts().stream().allMatch(it -> it.hasRoomFor(0))
+                ? limit
+                : Math.min(limit, groupBytes.getOrDefault(seats.group(), 0.0));
     }
 
     /** Gives how far the furthest machine then is from its share. */
@@ -311,18 +341,39 @@ final class RingBalancer {
         }
     }
 
+    /** How far the furthest machine is from its share, or the largest group above its limit. */
     private double furthest() {
+        return Math.max(unevenness(), excesses().max().orElse(0));
+    }
+
+    /** What each group has beyond its limit, as a part of that. */
+    private DoubleStream excesses() {
+        return limits.entrySet().stream()
+                .mapToDouble(it -> groupBytes.getOrDefault(it.getKey(), 0.0) / it.getValue() - 1);
+    }
+
+    private long groupsThatAreTooLarge() {
+        return excesses().filter(it -> it > UNEVEN).count();
+    }
+
+    private double unevenness() {
         return machines.values().stream()
                 .mapToDouble(it -> Math.abs(it.bytes - it.share) / Math.max(1, it.share))
                 .max()
                 .orElse(0);
     }
 
+    /** The part of the ring's bytes that is beyond a machine's share, and the part that is beyond a group's limit. */
     private double misplaced() {
-        return machines.values().stream()
-                        .mapToDouble(it -> Math.max(0, it.bytes - it.share))
+        double inGroups = limits.entrySet().stream()
+                        .mapToDouble(it -> Math.max(0, groupBytes.getOrDefault(it.getKey(), 0.0) - it.getValue()))
                         .sum()
-                / machines.values().stream().mapToDouble(it -> it.share).sum();
+                / Math.max(1, groupBytes.values().stream().mapToDouble(it -> it).sum());
+        return inGroups
+                + machines.values().stream()
+                                .mapToDouble(it -> Math.max(0, it.bytes - it.share))
+                                .sum()
+                        / machines.values().stream().mapToDouble(it -> it.share).sum();
     }
 
     private Machine machineOf(Seating.Host host) {

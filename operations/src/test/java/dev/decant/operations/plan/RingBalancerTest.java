@@ -10,6 +10,7 @@ import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.row.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,36 @@ class RingBalancerTest {
                 seats.hosts().forEach(it -> shares.merge(it.name(), shareOf(seats.group()) * 7 / 3, Double::sum)));
         assertThat(shares.values()).hasSize(14).allSatisfy(it -> assertThat(it).isBetween(0.95, 1.05));
         assertThat(applyPlan()).isZero();
+    }
+
+    /** The machines are even all along: each has two replicas of 2 TB, and six empty ones that the ring has just been given. */
+    @Test
+    void shrinksGroupsThatAreTooLargeToRebuild() {
+        int machines = Integer.getInteger("machines", 60);
+        Random random = new Random(1);
+        List<Seating.Host> hosts = new ArrayList<>(IntStream.range(0, machines)
+                .mapToObj(it -> new Seating.Host("n" + it, "east", 4000 * GB, 1400 * GB, 0, true))
+                .toList());
+        for (int replica = 0; replica < 8; replica++) {
+            for (int first = 0; first < machines; first += 3) {
+                group(hosts.get(first), hosts.get(first + 1), hosts.get(first + 2));
+            }
+            Collections.shuffle(hosts, random);
+        }
+        int old = 2 * machines / 3;
+        for (int i = 0; i < 100 * old; i++) {
+            table("t" + i, 8, 20 * GB, 0, i % old, (i + 1 + i / old % (old - 1)) % old);
+        }
+
+        int plans = 0;
+        int moves = 0;
+        for (int moved = applyPlan(); moved > 0; moved = applyPlan()) {
+            moves += moved;
+            assertThat(++plans).isLessThan(12);
+        }
+
+        assertThat(groups).allMatch(it -> shareOf(it.group()) * old * 2000 < 600);
+        assertThat(moves).as("three quarters have to move").isLessThan(85 * old);
     }
 
     @Test

@@ -21,6 +21,7 @@ public final class NodeGauges {
     private final MeterRegistry meters;
     private final MultiGauge failuresToOutage;
     private final MultiGauge atRisk;
+    private final MultiGauge withoutRoom;
     private final Map<String, WeakSpells> spellsByRing = new HashMap<>();
     private final List<PerNode> perNode = new ArrayList<>();
 
@@ -32,6 +33,10 @@ public final class NodeGauges {
                 meters, "ring.failures.to.outage", "How many more nodes must fail for some rows to lose their quorum");
         atRisk = SiteGauges.gauge(
                 meters, "ring.at.risk.seconds", "The longest time for which any one group has lacked a voting replica");
+        withoutRoom = SiteGauges.gauge(
+                meters,
+                "ring.replicas.without.room",
+                "The replicas that would fit on no other disk if their node died");
         addState("up", "Whether the node answers reads", NodeStatus.UP, NodeStatus.DRAINING);
         addState("catching.up", "Whether the node runs, and answers no reads yet", NodeStatus.CATCHING_UP);
         addFigure("disk.used.bytes", "What the node's replicas take", Figures::usedBytes);
@@ -69,6 +74,13 @@ public final class NodeGauges {
                                 spellsByRing
                                         .computeIfAbsent(ring.name(), first -> new WeakSpells())
                                         .longestAmong(ring.weakGroups().apply(site), loop.nanos())))
+                        .toList(),
+                true);
+        withoutRoom.register(
+                rings.stream()
+                        .map(ring -> MultiGauge.Row.of(
+                                Tags.of("ring", ring.name()),
+                                ring.withNowhereToGo().applyAsInt(site)))
                         .toList(),
                 true);
         for (PerNode metric : perNode) {

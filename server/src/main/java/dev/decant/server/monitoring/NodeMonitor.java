@@ -1,7 +1,9 @@
 package dev.decant.server.monitoring;
 
+import dev.decant.mover.nodes.Headroom;
 import dev.decant.mover.nodes.LateReports;
 import dev.decant.mover.nodes.NodeReports;
+import dev.decant.mover.nodes.SiteSurvey;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
@@ -37,12 +39,16 @@ public final class NodeMonitor {
 
     private static final Duration REFRESH = Duration.ofMinutes(1);
 
-    /** @param failuresToOutage in a site: see {@link RingHealth} */
+    /**
+     * @param failuresToOutage in a site: see {@link RingHealth}
+     * @param withNowhereToGo in a site: see {@link Headroom}
+     */
     public record RingView(
             String name,
             List<NodeStatus> nodes,
             ToIntFunction<String> failuresToOutage,
-            Function<String, Set<Long>> weakGroups) {
+            Function<String, Set<Long>> weakGroups,
+            ToIntFunction<String> withNowhereToGo) {
         /** Without those that are drained, which may have been switched off. */
         public List<NodeStatus> nodesIn(String site) {
             return nodes.stream()
@@ -182,10 +188,22 @@ public final class NodeMonitor {
                                 ring.getKey(),
                                 ring.getValue(),
                                 site -> failuresToOutage(known, ring.getKey(), site, reports),
-                                site -> lackingAVoter(weakGroups(known, ring.getKey(), site, reports))))
+                                site -> lackingAVoter(weakGroups(known, ring.getKey(), site, reports)),
+                                site -> Headroom.replicasWithNowhereToGo(
+                                        surveyOf(site, asked, known, reports), ring.getKey())))
                         .toList(),
                 known,
                 reports);
+    }
+
+    private SiteSurvey surveyOf(
+            String site, List<NodeRef> asked, List<Group> known, Map<String, NodeCalls.Report> reports) {
+        return new SiteSurvey(
+                site,
+                asked.stream().filter(it -> it.site().equals(site)).toList(),
+                standings,
+                reports,
+                known.stream().filter(it -> it.sites().contains(site)).toList());
     }
 
     /** By the ring's weakest group. A ring that has none yet counts as whole. */

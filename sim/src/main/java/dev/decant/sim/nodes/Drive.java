@@ -90,7 +90,12 @@ public final class Drive {
     private Optional<byte[]> witnessed = Optional.empty();
     private Predicate<ReplicaId> isUnreadable = replica -> false;
     private boolean isFull;
+    private long bytes = BYTES;
     private long freeBytes = BYTES;
+
+    /** What each folder claims to take. */
+    long folderBytes;
+
     private long slowNanos;
 
     public Drive(Backend backend, String name, Watcher watcher) {
@@ -116,9 +121,20 @@ public final class Drive {
         isUnreadable = replicas;
     }
 
+    /** Only what it reports changes: it is so large, and so much of it is free. */
+    public void resize(long size, long free) {
+        bytes = size;
+        freeBytes = free;
+    }
+
+    /** Only what its folders report changes. */
+    public void sayThatEachFolderTakes(long size) {
+        folderBytes = size;
+    }
+
     /** A crowded disk has room for clients, and none for fills. */
     public void setCrowded(boolean isCrowded) {
-        freeBytes = isCrowded ? BYTES / 1000 : BYTES;
+        freeBytes = isCrowded ? bytes / 1000 : bytes;
     }
 
     /** Its replicas then refuse rows of tables, and none of their own writes fails. */
@@ -132,7 +148,7 @@ public final class Drive {
     }
 
     private boolean isCrowded() {
-        return freeBytes < BYTES / 2;
+        return freeBytes < bytes / 20;
     }
 
     /** Each sync, and each read that misses the cache, takes up to this much longer. */
@@ -422,7 +438,7 @@ public final class Drive {
 
         @Override
         public Space space() {
-            return isFull ? new Space(BYTES, 0) : new Space(BYTES - freeBytes, freeBytes);
+            return isFull ? new Space(bytes, 0) : new Space(bytes - freeBytes, freeBytes);
         }
 
         private Folder closed(Folder folder) {

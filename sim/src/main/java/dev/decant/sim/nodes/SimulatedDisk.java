@@ -163,7 +163,7 @@ final class SimulatedDisk implements Disk {
 
     @Override
     public long usedBytes() {
-        return 0;
+        return drive.folderBytes;
     }
 
     @Override

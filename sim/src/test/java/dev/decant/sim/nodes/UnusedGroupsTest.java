@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.decant.sim.World;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.catalog.Founder;
+import dev.decant.store.catalog.GroupSizes;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.NodeRef;
@@ -29,7 +30,7 @@ class UnusedGroupsTest {
                 .thenCompose(ids -> client.directory().group(ids.get(0))));
         List<NodeRef> nodes = world.await(client.nodes().open());
         store.node("west-hot2").die();
-        world.await(new Founder(client).addGroups(List.of(model), nodes));
+        world.await(new Founder(client).addGroups(List.of(model), nodes, GroupSizes.FEWEST));
         world.runFor(ofSeconds(40));
     }
 

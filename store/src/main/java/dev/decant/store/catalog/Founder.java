@@ -16,6 +16,7 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,53 +83,57 @@ public final class Founder {
         String ring = PlacementName.parse(placement).ring();
         return store.sites()
                 .thenApply(all -> among(all, only))
-                .thenCompose(sites -> store.nodes().open().thenCompose(nodes -> {
-                    List<Group> groups = new GroupPlanner(nodes, ring, sites)
-                            .planBeside(
-                                    List.of(),
-                                    new Group(0, placement, cold, 0, List.of(), only),
-                                    sites,
-                                    store.loop().random());
-                    List<Holder> holders =
-                            groups.stream().flatMap(it -> it.holders().stream()).toList();
-                    return Async.map(
-                                    holders.stream()
-                                            .map(Holder::node)
-                                            .distinct()
-                                            .toList(),
-                                    this::greet)
-                            .thenCompose(answered -> Async.forEach(
-                                    groups,
-                                    CALLS_AT_ONCE,
-                                    group -> untilDone(() -> store.directory().recordGroup(group))))
-                            .thenCompose(recorded -> Async.forEach(
-                                    holders,
-                                    CALLS_AT_ONCE,
-                                    holder -> untilDone(() -> peers.call(
-                                            holder,
-                                            ReplicaCalls.MARKS,
-                                            new ReplicaCalls.AskMarks(List.of()),
-                                            timeout))))
-                            .thenCompose(voting -> Async.forEach(
-                                    groups,
-                                    CALLS_AT_ONCE,
-                                    group -> untilDone(() -> store.directory().offer(group))))
-                            .thenCompose(offered -> Async.bestEffort(store.nodes()
-                                    .favourLargeDisks(holders.stream()
-                                            .map(Holder::node)
-                                            .distinct()
-                                            .toList())))
-                            .thenApply(offered -> groups.stream().map(Group::id).toList());
-                }));
+                .thenCompose(sites -> store.nodes()
+                        .open()
+                        .thenCompose(nodes -> replicasPerNode(nodes, ring, sites)
+                                .thenApply(each -> new GroupPlanner(nodes, ring, sites, each)
+                                        .planBeside(
+                                                List.of(),
+                                                new Group(0, placement, cold, 0, List.of(), only),
+                                                sites,
+                                                store.loop().random()))))
+                .thenCompose(this::bringUp);
     }
 
-    /** Whether a placement should have more than so many groups, on a ring with so many nodes in its largest site. */
-    public static boolean isShort(int groups, int nodes) {
-        return groups < GroupPlanner.groupsWanted(nodes);
+    /** By the disks of the ring's largest site. */
+    private CompletableFuture<Integer> replicasPerNode(List<NodeRef> nodes, String ring, List<String> sites) {
+        List<NodeRef> most = sites.stream()
+                .map(site -> nodes.stream()
+                        .filter(it -> it.ring().equals(ring) && it.site().equals(site))
+                        .toList())
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+        return most.size() < GroupSizes.LARGE_RING
+                ? CompletableFuture.completedFuture(GroupSizes.FEWEST)
+                : Async.map(most, node -> peers.call(node, NodeCalls.REPORT, Call.NOTHING, timeout))
+                        .thenApply(
+                                reports -> GroupSizes.replicasPerNode(most.size(), GroupSizes.usualDisk(reports), 0));
+    }
+
+    private CompletableFuture<List<Long>> bringUp(List<Group> groups) {
+        List<Holder> holders =
+                groups.stream().flatMap(it -> it.holders().stream()).toList();
+        List<NodeRef> nodes = holders.stream().map(Holder::node).distinct().toList();
+        return Async.map(nodes, this::greet)
+                .thenCompose(answered -> Async.forEach(
+                        groups,
+                        CALLS_AT_ONCE,
+                        group -> untilDone(() -> store.directory().recordGroup(group))))
+                .thenCompose(recorded -> Async.forEach(
+                        holders,
+                        CALLS_AT_ONCE,
+                        holder -> untilDone(() ->
+                                peers.call(holder, ReplicaCalls.MARKS, new ReplicaCalls.AskMarks(List.of()), timeout))))
+                .thenCompose(voting -> Async.forEach(
+                        groups,
+                        CALLS_AT_ONCE,
+                        group -> untilDone(() -> store.directory().offer(group))))
+                .thenCompose(offered -> Async.bestEffort(store.nodes().favourLargeDisks(nodes)))
+                .thenApply(offered -> groups.stream().map(Group::id).toList());
     }
 
     /** Records the further groups, like these, that a ring of those nodes should have. Nothing uses them until they are offered. */
-    public CompletableFuture<List<Group>> addGroups(List<Group> existing, List<NodeRef> nodes) {
+    public CompletableFuture<List<Group>> addGroups(List<Group> existing, List<NodeRef> nodes, int replicasPerNode) {
         Group model = existing.get(0);
         return store.sites().thenCompose(all -> {
             List<String> sites = all.stream().filter(model::isIn).toList();
@@ -141,7 +146,7 @@ public final class Founder {
                 throw new Unavailable("enough nodes in every site for a new group of placement " + model.placement());
             }
             List<Group> groups = new GroupPlanner(
-                            nodes, PlacementName.parse(model.placement()).ring(), sites)
+                            nodes, PlacementName.parse(model.placement()).ring(), sites, replicasPerNode)
                     .planBeside(existing, model, sites, store.loop().random());
             return Async.forEach(groups, CALLS_AT_ONCE, store.directory()::recordGroup)
                     .thenApply(recorded -> groups);

@@ -8,8 +8,7 @@ import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.ReplicaId;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,15 +17,20 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses the nodes of new groups: in each site the least used of a ring, on different racks as far as it has them. */
-final class GroupPlanner {
-    private final Map<String, List<NodeRef>> bySite = new TreeMap<>();
-    private final Map<String, Integer> replicas = new HashMap<>();
+public final class GroupPlanner {
+    private final Map<String, Integer> sizes = new TreeMap<>();
+    private final Map<String, NodeTurns> turns = new TreeMap<>();
+    private final int replicasPerNode;
 
     GroupPlanner(List<NodeRef> nodes, String ring, List<String> sites) {
+        this(nodes, ring, sites, GroupSizes.FEWEST);
+    }
+
+    public GroupPlanner(List<NodeRef> nodes, String ring, List<String> sites, int replicasPerNode) {
+        this.replicasPerNode = replicasPerNode;
         for (String site : sites) {
             List<NodeRef> here = nodes.stream()
                     .filter(it -> it.ring().equals(ring) && it.site().equals(site))
-                    .sorted(Comparator.comparing(NodeRef::name))
                     .toList();
             if (here.isEmpty()) {
                 throw new RequestRefused(
@@ -42,28 +46,30 @@ final class GroupPlanner {
                                                 .sorted()
                                                 .toList()));
             }
-            bySite.put(site, here);
+            sizes.put(site, here.size());
+            turns.put(site, new NodeTurns(here, unshuffledAmong(here.size())));
         }
     }
 
-    /** Enough to spread over twice as many nodes, and to give each of today's the same number. */
-    int groupsWanted() {
-        return groupsWanted(bySite.values().stream().mapToInt(List::size).max().orElseThrow());
+    /** A new site's part of many groups is planned without a number, so it is shuffled once a node has more than the fewest. */
+    private int unshuffledAmong(int nodes) {
+        if (nodes <= Group.FULL_SEATS) {
+            return Integer.MAX_VALUE;
+        }
+        return replicasPerNode > GroupSizes.FEWEST ? 0 : GroupSizes.FEWEST + 1;
     }
 
-    static int groupsWanted(int nodes) {
-        return nodes % Group.FULL_SEATS == 0 ? 2 * nodes / Group.FULL_SEATS : nodes;
+    int groupsWanted() {
+        return GroupSizes.groups(Collections.max(sizes.values()), replicasPerNode);
     }
 
     /** Counts the replicas of a group that is there already. */
     private void count(Group group) {
-        group.sites()
-                .forEach(site -> group.latestIn(site)
-                        .forEach(it -> replicas.merge(it.node().name(), 1, Integer::sum)));
+        turns.forEach((site, here) -> group.latestIn(site).forEach(it -> here.count(it.node())));
     }
 
     /** As many as the ring should have beyond those that it has. */
-    List<Group> planBeside(List<Group> existing, Group model, List<String> sites, RandomGenerator random) {
+    public List<Group> planBeside(List<Group> existing, Group model, List<String> sites, RandomGenerator random) {
         existing.forEach(this::count);
         return Stream.generate(() ->
                         plan(random.nextLong(Group.FIRST_DRAWN, 1L << 56), model.placement(), model.cold(), sites))
@@ -74,9 +80,7 @@ final class GroupPlanner {
 
     /** What a site has for itself alone: its catalog, and a ballot group for every three nodes of the ring. */
     List<Group> planOwn(int number, String site) {
-        int ballots = Math.max(
-                1,
-                Math.min(Group.MOST_OF_BALLOTS, requireNonNull(bySite.get(site)).size() / Group.FULL_SEATS));
+        int ballots = Math.max(1, Math.min(Group.MOST_OF_BALLOTS, requireNonNull(sizes.get(site)) / Group.FULL_SEATS));
         return Stream.concat(
                         Stream.of(Group.catalogOfSite(number)),
                         IntStream.range(0, ballots).mapToObj(index -> Group.ballotsOfSite(number, index)))
@@ -85,14 +89,7 @@ final class GroupPlanner {
     }
 
     Group plan(long id, String placement, boolean cold, List<String> sites) {
-        return plan(
-                id,
-                placement,
-                cold,
-                sites,
-                Math.min(
-                        Group.FULL_SEATS,
-                        bySite.values().stream().mapToInt(List::size).min().orElseThrow()));
+        return plan(id, placement, cold, sites, Math.min(Group.FULL_SEATS, Collections.min(sizes.values())));
     }
 
     /** The part of a group that lies in a new site. */
@@ -103,18 +100,9 @@ final class GroupPlanner {
     private Group plan(long id, String placement, boolean cold, List<String> sites, int seats) {
         List<Holder> holders = new ArrayList<>();
         for (String site : sites) {
-            List<NodeRef> chosen = new ArrayList<>();
+            List<NodeRef> chosen = requireNonNull(turns.get(site)).take(seats);
             for (int seat = 0; seat < seats; seat++) {
-                NodeRef node = requireNonNull(bySite.get(site)).stream()
-                        .filter(it -> !chosen.contains(it))
-                        .min(Comparator.<NodeRef>comparingLong(it -> chosen.stream()
-                                        .filter(other -> other.rack().equals(it.rack()))
-                                        .count())
-                                .thenComparingInt(it -> replicas.getOrDefault(it.name(), 0)))
-                        .orElseThrow();
-                chosen.add(node);
-                replicas.merge(node.name(), 1, Integer::sum);
-                holders.add(new Holder(new ReplicaId(id, site, seat, 0), node, true));
+                holders.add(new Holder(new ReplicaId(id, site, seat, 0), chosen.get(seat), true));
             }
         }
         return new Group(id, placement, cold, seats, List.of()).merge(holders);

@@ -5,6 +5,7 @@ import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.replica.PeerCalls.ClonePage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -21,6 +22,9 @@ final class CloneSource {
     /** A snapshot keeps purged rows on the disk, so it is closed once nobody has asked for this many timeouts. */
     private static final int IDLE_TIMEOUTS = 6;
 
+    /** A long copy is worth more patience, as its node may only be restarting: as much as it has taken so far, up to this. */
+    private static final Duration LONGEST_IDLE = Duration.ofMinutes(10);
+
     /** A page is at most so many times its usual size. */
     private static final int MOST_GROWTH = 16;
 
@@ -28,13 +32,16 @@ final class CloneSource {
 
     private record Waiting(PeerCalls.CloneCursor at, CompletableFuture<ClonePage> page) {}
 
+    private record Last(PeerCalls.CloneCursor at, ClonePage page) {}
+
     private static final class Session {
         final CompletableFuture<Snapshot> snapshot;
-        boolean wasAsked;
+        final long begunAt;
+        long askedAt;
 
         /** Kept beyond the snapshot, as its answer may be lost. */
         @Nullable
-        ClonePage last;
+        Last last;
 
         /** A page that was waiting for the budget when it was last asked for. */
         @Nullable
@@ -43,8 +50,10 @@ final class CloneSource {
         @Nullable
         Asked lastRead;
 
-        Session(CompletableFuture<Snapshot> snapshot) {
+        Session(CompletableFuture<Snapshot> snapshot, long now) {
             this.snapshot = snapshot;
+            this.begunAt = now;
+            this.askedAt = now;
         }
     }
 
@@ -65,16 +74,18 @@ final class CloneSource {
             end(sessions.keySet().iterator().next());
         }
         long id = core.loop().random().nextLong();
-        sessions.put(id, new Session(core.snapshot()));
+        sessions.put(id, new Session(core.snapshot(), core.nanos()));
         endOnceIdle(id);
         return new PeerCalls.CloneCursor(id, 0, Layout.FIRST);
     }
 
     private void endOnceIdle(long id) {
-        core.after(core.limits().callTimeout().multipliedBy(IDLE_TIMEOUTS), () -> {
+        Duration least = core.limits().callTimeout().multipliedBy(IDLE_TIMEOUTS);
+        core.after(least, () -> {
             Session session = sessions.get(id);
-            if (session != null && session.wasAsked) {
-                session.wasAsked = false;
+            if (session != null
+                    && core.nanos() - session.askedAt
+                            < least.toNanos() + Math.min(LONGEST_IDLE.toNanos(), session.askedAt - session.begunAt)) {
                 endOnceIdle(id);
             } else {
                 end(id);
@@ -93,9 +104,13 @@ final class CloneSource {
         if (session == null || at.column() < 0 || at.column() >= Clone.COLUMNS.size()) {
             throw new Unavailable("it no longer has the snapshot that was being copied");
         }
-        session.wasAsked = true;
+        session.askedAt = core.nanos();
         if (session.last != null) {
-            return CompletableFuture.completedFuture(session.last);
+            // A disk that was put back asks for an earlier page, and would skip all that lies between.
+            if (!isSamePlace(session.last.at, at)) {
+                throw new Unavailable("it has closed the snapshot that was being copied");
+            }
+            return CompletableFuture.completedFuture(session.last.page);
         }
         return session.snapshot
                 .thenCompose(snapshot -> at.isPaced()
@@ -103,7 +118,7 @@ final class CloneSource {
                         : core.workers().now(reading(session, snapshot, at)))
                 .thenApply(page -> {
                     if (page.next().isEmpty() && session.last == null) {
-                        session.last = page;
+                        session.last = new Last(at, page);
                         Async.detach(session.snapshot.thenAccept(Snapshot::close));
                     }
                     return page;

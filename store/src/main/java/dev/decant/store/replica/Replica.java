@@ -200,8 +200,7 @@ public final class Replica {
                     .thenCompose(state -> {
                         hasFailed &= isEnding;
                         if (state.isHalfCloned()) {
-                            discardClone("its node stopped");
-                            return Async.done();
+                            return resume(guarded, state.cloned().filter(any -> !isSuperseded()));
                         }
                         if (!state.isEmpty() || failedClones >= MOST_FAILED_CLONES || isSuperseded()) {
                             return run(guarded, state);
@@ -211,7 +210,8 @@ public final class Replica {
                                 .thenCompose(source -> source.isEmpty()
                                         ? run(guarded, state)
                                         : makeRoom(guarded, state, source.get())
-                                                .thenCompose(tried -> copy(guarded, clone, source.get())));
+                                                .thenCompose(tried -> follow(
+                                                        guarded, clone, source.get(), clone.copy(source.get()))));
                     });
         }
 
@@ -233,11 +233,20 @@ public final class Replica {
                     .thenRun(idle::ended);
         }
 
-        CompletableFuture<Void> copy(GuardedDisk guarded, Clone clone, Holder source) {
+        CompletableFuture<Void> resume(GuardedDisk guarded, Optional<Clone.Progress> from) {
+            if (from.isEmpty()) {
+                discardClone("its node stopped");
+                return Async.done();
+            }
+            Clone clone = new Clone(context, guarded);
+            return follow(guarded, clone, from.get().source(), clone.resume(from.get()));
+        }
+
+        CompletableFuture<Void> follow(
+                GuardedDisk guarded, Clone clone, Holder source, CompletableFuture<Void> copying) {
             progress = () -> "catching up: it has copied " + clone.copiedBytes() / 1_000_000 + " MB from node "
                     + source.node().name();
-            return clone.copy(source)
-                    .whenComplete((done, failure) -> {
+            return copying.whenComplete((done, failure) -> {
                         if (failure != null) {
                             discardClone(String.valueOf(Async.cause(failure).getMessage()));
                         }

@@ -12,6 +12,7 @@ import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -36,6 +37,7 @@ final class ReplicaState {
 
     private Optional<Layout.BackstopCursor> backstop = Optional.empty();
     private boolean isHalfCloned;
+    private Optional<Clone.Progress> cloned = Optional.empty();
 
     private ReplicaState(long group) {
         this.group = group;
@@ -67,7 +69,12 @@ final class ReplicaState {
             case Layout.SHARD_RECORD -> put(Tagged.decode(ShardRecord.class, value));
             case Layout.LAST_LOGGED ->
                 putLastLogged(Layout.shardOf(group, key), Layout.lastNumber(key), Layout.lastNumber(value));
-            case Layout.HALF_CLONED -> isHalfCloned = true;
+            case Layout.HALF_CLONED -> {
+                isHalfCloned = true;
+                cloned = Arrays.equals(value, Layout.FIRST)
+                        ? Optional.empty()
+                        : Optional.of(Tagged.decode(Clone.Progress.class, value));
+            }
             case Layout.BACKSTOP -> put(Tagged.decode(Layout.BackstopCursor.class, value));
             default -> throw new Unavailable("a later release of Decant has written to it");
         }
@@ -84,6 +91,11 @@ final class ReplicaState {
 
     boolean isHalfCloned() {
         return isHalfCloned;
+    }
+
+    /** How far half a clone has come, if it has noted that. */
+    Optional<Clone.Progress> cloned() {
+        return cloned;
     }
 
     Optional<Layout.BackstopCursor> backstop() {

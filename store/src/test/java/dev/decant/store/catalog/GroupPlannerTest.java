@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -25,13 +26,54 @@ class GroupPlannerTest {
                 .hasMessageContaining("ring hot has no node in west");
     }
 
+    @Example
+    void smallDisksAndSmallRingsGetFewGroupsUntilTheyFill() {
+        long gb = 1_000_000_000;
+
+        assertThat(GroupSizes.replicasPerNode(1000, 250 * gb, 10 * gb)).isEqualTo(2);
+        assertThat(GroupSizes.replicasPerNode(1000, 250 * gb, 40 * gb)).isEqualTo(8);
+        assertThat(GroupSizes.replicasPerNode(1000, 5400 * gb, 0)).isEqualTo(8);
+        assertThat(GroupSizes.replicasPerNode(1000, 16_000 * gb, 0)).isEqualTo(22);
+        assertThat(GroupSizes.replicasPerNode(6, 5400 * gb, 0)).isEqualTo(2);
+        assertThat(GroupSizes.replicasPerNode(6, 5400 * gb, 700 * gb)).isEqualTo(8);
+        assertThat(GroupSizes.replicasPerNode(3, 5400 * gb, 4000 * gb)).isEqualTo(2);
+        assertThat(GroupSizes.replicasPerNode(6, 2 * gb, gb)).isEqualTo(2);
+    }
+
+    @Example
+    void twoReplicasShareTheirNeighboursAndEightDoNot() {
+        assertThat(neighboursWith(2)).containsOnly(2L);
+        assertThat(neighboursWith(8)).allMatch(it -> it >= 12);
+    }
+
+    private static List<Long> neighboursWith(int replicasPerNode) {
+        List<NodeRef> nodes = IntStream.range(0, 150)
+                .mapToObj(i -> new NodeRef("n%03d".formatted(i), "east", "hot", "rack" + i % 3, ""))
+                .toList();
+        GroupPlanner planner = new GroupPlanner(nodes, "hot", List.of("east"), replicasPerNode);
+        Map<NodeRef, List<NodeRef>> beside = new HashMap<>();
+        for (int id = 0; id < planner.groupsWanted(); id++) {
+            List<NodeRef> chosen = planner.plan(id, "hot", false, List.of("east")).holders().stream()
+                    .map(Holder::node)
+                    .toList();
+            chosen.forEach(node ->
+                    beside.computeIfAbsent(node, first -> new ArrayList<>()).addAll(chosen));
+        }
+        assertThat(beside.values()).hasSize(150).allMatch(all -> all.size() == 3 * replicasPerNode);
+        return beside.values().stream()
+                .map(all -> all.stream().distinct().count() - 1)
+                .toList();
+    }
+
     @Property(seed = "1")
     void aGroupSpansItsRacksAndEqualRacksGetEqualShares(
-            @ForAll @IntRange(min = 1, max = 24) int count, @ForAll @IntRange(min = 1, max = 4) int racks) {
+            @ForAll @IntRange(min = 1, max = 24) int count,
+            @ForAll @IntRange(min = 1, max = 4) int racks,
+            @ForAll boolean isFilling) {
         List<NodeRef> nodes = IntStream.range(0, count)
                 .mapToObj(i -> new NodeRef("n%02d".formatted(i), "east", "hot", "rack" + i % racks, ""))
                 .toList();
-        GroupPlanner planner = new GroupPlanner(nodes, "hot", List.of("east"));
+        GroupPlanner planner = new GroupPlanner(nodes, "hot", List.of("east"), isFilling ? 8 : 2);
         Map<NodeRef, Integer> replicas = new HashMap<>();
 
         for (int id = 0; id < planner.groupsWanted(); id++) {

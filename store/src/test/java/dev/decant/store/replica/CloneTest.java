@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.row.Row;
 import dev.decant.store.port.StoreLimits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,5 +45,79 @@ class CloneTest {
 
         assertThat(rows).allMatch(it -> node.has(SHARD, it));
         assertThat(node.disk.setAside).isZero();
+    }
+
+    @Test
+    void itGoesOnAfterALossOfPower() {
+        stopAfter(8);
+        long read = bytesReadByNeighbours();
+
+        restartAfter(ofSeconds(20));
+
+        assertThat(node.disk.setAside).isZero();
+        assertThat(bytesReadByNeighbours() - read).isLessThan(9_000_000);
+    }
+
+    @Test
+    void itTakesWhatWasWrittenMeanwhile() {
+        stopAfter(8);
+        List<Row> later = group.rows("a", 3, 10);
+        group.loop.await(group.write("site0", later));
+        rows.addAll(later);
+
+        restartAfter(ofSeconds(1));
+
+        assertThat(node.disk.setAside).isZero();
+    }
+
+    @Test
+    void itBeginsAgainIfItsSourceHasRestarted() {
+        stopAfter(8);
+        for (int i = 1; i <= 2; i++) {
+            group.node(i).kill();
+            group.node(i).start();
+        }
+
+        restartAfter(ofSeconds(1));
+
+        assertThat(node.disk.setAside).isOne();
+    }
+
+    @Test
+    void itBeginsAgainIfItWasAwayForLong() {
+        stopAfter(8);
+
+        restartAfter(ofSeconds(120));
+
+        assertThat(node.disk.setAside).isOne();
+    }
+
+    @Test
+    void aHalfCloneThatIsPutBackAfterItsEndSkipsNothing() {
+        stopAfter(8);
+        var half = node.disk.copy();
+        restartAfter(ofSeconds(1));
+        node.losePower();
+        node.disk.columns = half;
+
+        restartAfter(ofSeconds(1));
+
+        assertThat(node.disk.setAside).isOne();
+    }
+
+    private void stopAfter(int megabytes) {
+        group.loop.until(() -> node.replica.waitingFor().contains("copied " + megabytes + " MB"), ofSeconds(30));
+        node.losePower();
+    }
+
+    private void restartAfter(Duration away) {
+        group.loop.pass(away);
+        node.start();
+        group.loop.until(node::votes, ofSeconds(30));
+        assertThat(rows).allMatch(it -> node.has(SHARD, it));
+    }
+
+    private long bytesReadByNeighbours() {
+        return group.node(1).disk.rowBytesRead + group.node(2).disk.rowBytesRead;
     }
 }
