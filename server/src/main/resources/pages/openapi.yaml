@@ -1424,7 +1424,8 @@ components:
         progress:
           type: object
           required: [rows, bytes, fraction]
-          properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1, description: "The copy and its verification count as half each. It is 1 from `consistent` on."}}
+          properties: {rows: {type: integer}, bytes: {type: integer}, fraction: {type: number, minimum: 0, maximum: 1, description: "Of the time that the copy and its verification take, as measured. It never goes back, is 0 while the move is queued, and 1 from `consistent` on."}}
+        etaMillis: {type: [integer, "null"], description: "The time until the last site's promotion, with any wait in the queue. Null while that depends on a fault or an operator, and in the first moment, before anything is measured."}
         kind: {enum: [move, cancel, rollback, creation, replacement]}
         step: {$ref: "#/components/schemas/State", description: "How far it came, also if it was superseded."}
         undoable: {type: boolean, description: "Whether its old copy is still there to go back to, or to expire. For whether this move's own cancel would be taken, see cancellable."}
@@ -1592,7 +1593,8 @@ components:
           properties: {total: {type: integer}, waiting: {type: integer}, moving: {type: integer}, promoted: {type: integer}, purged: {type: integer}, cancelled: {type: integer}, refused: {type: integer}}
         progress: {type: object, properties: {bytes: {type: integer}, totalBytes: {type: integer}, fraction: {type: number, description: "Of the work, in which each move counts as 2.5 MB beside its bytes."}}}
         rolledBack: {type: integer, description: How many tables a rollback of the batch has ordered back. They still count as promoted or cancelled.}
-        etaSeconds: {type: [integer, "null"]}
+        etaSeconds: {type: [integer, "null"], description: "`etaMillis`, rounded up."}
+        etaMillis: {type: [integer, "null"], description: "The time until the last promotion, or null while that depends on a fault or an operator."}
         waitingFor: {type: [string, "null"]}
         problems:
           type: array

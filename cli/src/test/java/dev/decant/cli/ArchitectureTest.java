@@ -63,7 +63,7 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             protocol   | row level port support catalog sites lease documents rounds move
             store      | format port call quorum replica catalog transfer host
-            mover      | config capacity catalog membership pacing copy groups nodes agreement homes schedule
+            mover      | config capacity catalog membership pacing progress copy groups nodes agreement homes schedule
             operations | plan tables batch feeds role
             server     | json port access monitoring http api
             """)

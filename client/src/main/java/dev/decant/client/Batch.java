@@ -17,6 +17,7 @@ public record Batch(
         long rolledBack,
         Progress progress,
         Double etaSeconds,
+        Long etaMillis,
         String waitingFor,
         List<PlanLineProblem> problems) {
 

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
  *
  * @param from null only if the order has crossed a promotion, and the record of the copy that it left is not at hand
  * @param waitingFor what holds it up, in words, or null
+ * @param etaMillis the time until the last promotion, or null while that depends on a fault or an operator
  * @param undoable whether its old copy is still there to go back to, or to expire
  * @param cancellable whether a cancel or rollback with an idempotency key would be taken
  * @param released whether an operator has told this held move to be promoted
@@ -28,6 +29,7 @@ public record Move(
         boolean paused,
         String waitingFor,
         Progress progress,
+        Long etaMillis,
         boolean undoable,
         boolean cancellable,
         String kind,

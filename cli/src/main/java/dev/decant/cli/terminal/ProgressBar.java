@@ -36,7 +36,7 @@ public final class ProgressBar {
         Sample oldest = samples.getFirst();
         double elapsed = seconds - oldest.seconds();
         if (fraction >= 1 || fraction <= oldest.fraction() || elapsed <= 0) {
-            return line;
+            return fraction < 1 && etaSeconds != null ? line + "  ETA " + Units.seconds(etaSeconds) : line;
         }
         double eta = etaSeconds != null ? etaSeconds : (1 - fraction) * elapsed / (fraction - oldest.fraction());
         return line + "  " + Units.bytes((bytes - oldest.bytes()) / elapsed) + "/s  ETA " + Units.seconds(eta);

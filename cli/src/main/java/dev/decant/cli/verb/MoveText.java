@@ -28,9 +28,15 @@ final class MoveText {
         return move.waitingFor() == null ? null : "waiting for " + move.waitingFor();
     }
 
+    private static @Nullable Double etaSeconds(Move move) {
+        return move.etaMillis() == null ? null : move.etaMillis() / 1000.0;
+    }
+
     static Reading reading(Move move) {
         return new Reading(
-                state(move), new Amount(move.progress().bytes(), move.progress().fraction(), null), holdUp(move));
+                state(move),
+                new Amount(move.progress().bytes(), move.progress().fraction(), etaSeconds(move)),
+                holdUp(move));
     }
 
     static Columns details(Move move) {
@@ -53,6 +59,11 @@ final class MoveText {
                         "progress",
                         Units.percent(copied.fraction()) + ", " + Units.count(copied.rows(), "row") + ", "
                                 + Units.bytes(copied.bytes()))
+                .field(
+                        "ETA",
+                        move.etaMillis() == null || move.isPromotedEverywhere()
+                                ? null
+                                : Units.seconds(etaSeconds(move)))
                 .field("waiting for", move.waitingFor())
                 .row("undo", undo(move));
     }

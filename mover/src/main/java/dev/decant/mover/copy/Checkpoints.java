@@ -13,9 +13,11 @@ import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** How far each slice of a pass has come. Every checkpoint is true by itself, and losing one only costs time. */
 public final class Checkpoints {
@@ -30,11 +32,6 @@ public final class Checkpoints {
         Checkpoint advance(long end, CopyTotals more) {
             return new Checkpoint(site, share, slices, index, end, tally.plus(more));
         }
-    }
-
-    /** The slices of the passes that fill a move's mirror, and of those that then compare it with its source. */
-    public record Prefill(List<Checkpoint> fill, List<Checkpoint> verification) {
-        public static final Prefill NONE = new Prefill(List.of(), List.of());
     }
 
     private final Ports ports;
@@ -105,19 +102,22 @@ public final class Checkpoints {
                         .findFirst());
     }
 
-    /** Every site's checkpoints of a move that is not yet mirroring. */
-    public CompletableFuture<Prefill> prefillOf(String move) {
+    /** Every site's checkpoints of a move's load. */
+    CompletableFuture<List<Checkpoint>> loadsOf(String move) {
         return MetadataReads.all(ports, partitionOf(move), settings.limits().partitionPageLines())
-                .thenApply(rows -> new Prefill(
-                        those(rows, key -> key.startsWith(Step.CREATED + "/")),
-                        those(rows, key -> key.contains(RangePass.Kind.SWEEP.name() + "/"))));
+                .thenApply(rows -> those(rows, Step.CREATED + "/").toList());
     }
 
-    private static List<Checkpoint> those(List<MetadataRow> rows, Predicate<String> withKey) {
-        return rows.stream()
-                .filter(row -> withKey.test(row.key()))
-                .map(Checkpoints::read)
-                .toList();
+    /** By slice. */
+    CompletableFuture<Map<Integer, CopyTotals>> tallies(RangePass pass, int slices) {
+        String prefix = prefixOf(pass) + slices + "/";
+        return ports.metadata()
+                .read(partitionOf(pass.job()), prefix, slices)
+                .thenApply(rows -> those(rows, prefix).collect(Collectors.toMap(Checkpoint::index, Checkpoint::tally)));
+    }
+
+    private static Stream<Checkpoint> those(List<MetadataRow> rows, String prefix) {
+        return rows.stream().filter(row -> row.key().startsWith(prefix)).map(Checkpoints::read);
     }
 
     private String prefixOf(RangePass pass) {

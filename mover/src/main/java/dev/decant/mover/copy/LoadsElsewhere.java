@@ -40,8 +40,8 @@ final class LoadsElsewhere {
         Duration rest = Duration.ofNanos(Math.max(LEAST_REST.toNanos(), patienceNanos / LOOKS_IN_A_PATIENCE));
         return Async.bestEffort(Async.repeatWhile(
                 () -> waits[0] && wanted.getAsBoolean(),
-                () -> checkpoints.prefillOf(load.job()).thenCompose(prefill -> {
-                    waits[0] = isWorthWaiting(prefill.fill());
+                () -> checkpoints.loadsOf(load.job()).thenCompose(slices -> {
+                    waits[0] = isWorthWaiting(slices);
                     return waits[0] ? Async.sleep(loop, rest) : Async.done();
                 })));
     }

@@ -214,8 +214,12 @@ public final class GroupSteps implements StepWork {
         return (step == Step.CREATED || step == Step.PURGED ? moves : handovers).obstacle();
     }
 
-    /** A cancel or a rollback goes back to a storage that has been filled. */
     private CompletableFuture<CopyTotals> prefill(MoveTask task, TableIncarnation incarnation) {
+        return copies.passes().meter().during(task.order(), () -> fillAndCarry(task, incarnation));
+    }
+
+    /** A cancel or a rollback goes back to a storage that has been filled. */
+    private CompletableFuture<CopyTotals> fillAndCarry(MoveTask task, TableIncarnation incarnation) {
         Storage target = task.order().target().orElseThrow();
         Optional<Storage> source = incarnation.lastSwitchIn(settings.site());
         if (source.isEmpty()) {

@@ -13,8 +13,10 @@ import java.util.List;
  * such a mover asks for its part, so asking is what tells the others, and without a rate nothing is written.
  */
 public final class RateShare {
-    /** An operator counts a table's bytes once. A move goes over them to load them, and again to compare. */
-    private static final int PASSES = 2;
+    /** An operator counts a table's bytes once. A move goes over them to load them, and this much of them again to compare. */
+    public static final double VERIFICATION = 1;
+
+    private static final double PASSES = 1 + VERIFICATION;
 
     private final Ports ports;
     private final Limits limits;
@@ -39,7 +41,7 @@ public final class RateShare {
         tellOthers();
         boolean isCounted = busyMovers > 0
                 && ports.loop().nanos() - countedAt < limits.moverSilence().toNanos();
-        return Math.max(1, (long) ((double) PASSES * siteRate / (isCounted ? busyMovers : membership.size())));
+        return Math.max(1, (long) (PASSES * siteRate / (isCounted ? busyMovers : membership.size())));
     }
 
     private void tellOthers() {

@@ -9,6 +9,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.mover.pacing.EvenStarts;
 import dev.decant.mover.pacing.Places;
 import dev.decant.mover.pacing.SitePace;
+import dev.decant.mover.progress.FillMeter;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Seating;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One mover's queue of the moves ordered in its site. Each destination ring has a
@@ -167,6 +169,12 @@ final class AdmissionQueue {
     /** Counts a move that has begun. One that another mover let in is of unknown size, and is counted as small. */
     void underWay(String table, Order order) {
         letIn(isPlaced(table, order) ? requireNonNull(places.get(table)) : newPlace(table, order, 0));
+    }
+
+    Stream<FillMeter.Queued> queued() {
+        return lanes.values().stream()
+                .flatMap(lane -> lane.queued.stream())
+                .map(it -> new FillMeter.Queued(it.moveId(), it.priority(), it.bytes()));
     }
 
     void leave(String table) {

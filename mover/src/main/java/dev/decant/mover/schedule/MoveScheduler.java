@@ -6,6 +6,7 @@ import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.membership.MoverMembership;
 import dev.decant.mover.pacing.SitePace;
+import dev.decant.mover.progress.FillMeter;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ConcurrencyLimiter;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Gives each table that this mover owns one task after another. It keeps nothing that the facts do not say, so another
@@ -71,6 +73,10 @@ public final class MoveScheduler {
         Map<String, Double> longest = new HashMap<>();
         jobs.values().forEach(job -> job.age().addTo(longest, ports.loop().nanos()));
         return longest;
+    }
+
+    public Stream<FillMeter.Queued> queued() {
+        return admission.queued();
     }
 
     boolean owns(String table) {

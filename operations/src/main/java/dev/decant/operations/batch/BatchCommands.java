@@ -207,7 +207,8 @@ public final class BatchCommands {
                 .toList();
         return batchStore
                 .open(header, items)
-                .thenApply(opened -> new MoveBatch(header, DesiredState.FIRST, Progress.before(header), 0));
+                .thenApply(opened ->
+                        new MoveBatch(header, DesiredState.FIRST, Progress.before(header), 0, MoveBatch.Outlook.NONE));
     }
 
     /** A desired state must build on the one that the home site knows, and counts only once that site has it. */
@@ -221,8 +222,8 @@ public final class BatchCommands {
                     : batchStore
                             .setDesired(name, desired)
                             .thenCompose(written -> atHome(plans))
-                            .thenApply(heard ->
-                                    new MoveBatch(batch.header(), desired, batch.progress(), batch.rolledBack()));
+                            .thenApply(heard -> new MoveBatch(
+                                    batch.header(), desired, batch.progress(), batch.rolledBack(), batch.outlook()));
         });
     }
 

@@ -82,6 +82,7 @@ final class BatchDriver {
             Settings settings,
             BatchStore batchStore,
             BatchItemExecutor itemExecutor,
+            BatchProgress batchProgress,
             MoveBatch batch,
             Turn turn,
             List<BatchItem> stored) {
@@ -91,7 +92,7 @@ final class BatchDriver {
         this.itemExecutor = itemExecutor;
         this.header = batch.header();
         this.turn = turn;
-        this.batchProgress = new BatchProgress(ports.loop());
+        this.batchProgress = batchProgress;
         this.ofSmall = new BatchWindow(ports.loop());
         this.ofLarge = new BatchWindow(ports.loop());
         this.obeyed = batch.progress().obeyed();
@@ -127,7 +128,8 @@ final class BatchDriver {
                 .thenCompose(stored -> attend(due(desired), desired))
                 .thenCompose(attended -> desired.isPause() || desired.isCancel() ? Async.done() : fillWindows(desired))
                 .thenCompose(filled -> lookForPurges())
-                .thenCompose(looked -> report(batch));
+                .thenCompose(looked -> Async.bestEffort(batchProgress.measure(lastSeen.values())))
+                .thenCompose(measured -> report(batch));
     }
 
     /** A window's worth. One that cannot be looked at goes to the back. */
@@ -196,7 +198,7 @@ final class BatchDriver {
                 Stage.MOVING);
     }
 
-    /** Their notes and checkpoints are read too: the large tables for the progress, the first for what holds all up. */
+    /** Their notes are read too, for what holds the batch up. */
     private Set<String> watchedClosely() {
         List<BatchItem> moving = in(Stage.MOVING);
         return Stream.concat(
@@ -298,13 +300,15 @@ final class BatchDriver {
     }
 
     private CompletableFuture<Void> report(MoveBatch batch) {
-        Map<String, MoveStatus> watched = new HashMap<>(lastSeen);
-        watched.keySet().retainAll(watchedClosely());
-        Progress progress = batchProgress.of(items.values(), watched, batch.desired(), obeyed);
+        BatchProgress.Summed summed =
+                batchProgress.of(items.values(), lastSeen, watchedClosely(), batch.desired(), obeyed);
+        Progress progress = summed.progress();
         if (progress.hasEnded() && retained.isEmpty()) {
             return batchStore.reportLast(header, progress);
         }
-        return progress.equals(batch.progress()) ? Async.done() : batchStore.report(header, turn, ++reports, progress);
+        return CompletableFuture.allOf(
+                progress.equals(batch.progress()) ? Async.done() : batchStore.report(header, turn, ++reports, progress),
+                batchStore.report(header, turn, ++reports, batch.outlook(), summed.outlook()));
     }
 
     private CompletableFuture<Void> store(List<BatchItem> changed) {

@@ -3,50 +3,105 @@ package dev.decant.operations.batch;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.pacing.BackgroundControl;
+import dev.decant.mover.progress.FillBoard;
 import dev.decant.operations.batch.BatchItem.Stage;
 import dev.decant.operations.batch.MoveBatch.Counts;
 import dev.decant.operations.batch.MoveBatch.DesiredState;
 import dev.decant.operations.batch.MoveBatch.Progress;
-import dev.decant.operations.plan.DurationEstimate;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Step;
-import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.Ports;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 
-/** Sums a batch's items up. Its estimate is the forecast for what is left, scaled by how the forecast has fared so far. */
+/** Sums a batch's items up. */
 final class BatchProgress {
     private static final int PROBLEMS_SHOWN = 20;
 
-    /** The forecast is believed as much as this many seconds of experience. */
-    private static final double TRUST_SECONDS = 2;
+    /** What a move counts for among the moves once it is filled. Its later steps are the rest. */
+    private static final double FILLED = 0.75;
 
-    private final ProtocolLoop loop;
-    private Optional<Double> firstForecast = Optional.empty();
-    private long sinceNanos;
+    record Summed(Progress progress, MoveBatch.Outlook outlook) {}
 
-    BatchProgress(ProtocolLoop loop) {
-        this.loop = loop;
+    private final Ports ports;
+    private final Settings settings;
+    private final BackgroundControl background;
+    private final BatchForecast forecast;
+
+    /** By table, for the moves that are under way. It only rises, also while a mover's posting is missing. */
+    private final Map<String, Double> filled = new HashMap<>();
+
+    BatchProgress(Ports ports, Settings settings, BackgroundControl background, MoveBatch batch) {
+        this.ports = ports;
+        this.settings = settings;
+        this.background = background;
+        this.forecast =
+                new BatchForecast(settings.limits(), batch.outlook().fraction().orElse(0.0));
     }
 
-    /** @param underWay by table, for some of the moves that are under way */
-    Progress of(
-            Collection<BatchItem> items, Map<String, MoveStatus> underWay, DesiredState desired, DesiredState obeyed) {
+    /** One read tells how far all of these moves have come, however small their tables are. */
+    CompletableFuture<Void> measure(Collection<MoveStatus> underWay) {
+        return (underWay.isEmpty()
+                        ? CompletableFuture.completedFuture(FillBoard.EMPTY)
+                        : FillBoard.read(ports, settings.limits().partitionPageLines()))
+                .thenAccept(board ->
+                        underWay.forEach(move -> filled.merge(move.table(), filledOf(move, board), Math::max)));
+    }
+
+    private double filledOf(MoveStatus move, FillBoard board) {
+        return Math.max(
+                move.progress().fraction(),
+                settings.sitesOf(move.to()).stream()
+                        .mapToDouble(site -> move.timeline().stream()
+                                        .anyMatch(it -> it.site().equals(site))
+                                ? 1
+                                : board.find(site, move.id())
+                                        .map(FillBoard.Entry::fraction)
+                                        .orElse(0.0))
+                        .average()
+                        .orElse(0));
+    }
+
+    /**
+     * @param underWay by table, the moves that are under way
+     * @param watched those of them whose notes have been read
+     */
+    Summed of(
+            Collection<BatchItem> items,
+            Map<String, MoveStatus> underWay,
+            Set<String> watched,
+            DesiredState desired,
+            DesiredState obeyed) {
         Map<Stage, Integer> in = new EnumMap<>(Stage.class);
+        filled.keySet().retainAll(underWay.keySet());
+        double movesDone = 0;
+        double movesLeft = 0;
         long done = 0;
         long left = 0;
+        boolean needsOperator = underWay.values().stream()
+                .anyMatch(it -> it.paused() || (it.order().terms().hold() && !it.released()));
         for (BatchItem item : items) {
             in.merge(item.stage(), 1, Integer::sum);
-            long copied = copied(
-                    item, Optional.ofNullable(underWay.get(item.move().table().name())));
+            boolean isPromoted = item.stage().compareTo(Stage.PROMOTED) >= 0;
+            boolean isOpen = item.stage().compareTo(Stage.MOVING) <= 0;
+            double share = isPromoted ? 1 : filled.getOrDefault(item.table(), 0.0);
+            long copied = (long) (item.bytes() * share);
             done += copied;
-            left += item.stage().compareTo(Stage.MOVING) <= 0 ? item.bytes() - copied : 0;
+            left += isOpen ? item.bytes() - copied : 0;
+            movesDone += isPromoted ? 1 : FILLED * share;
+            movesLeft += isOpen ? 1 - FILLED * share : 0;
+            needsOperator |= item.stage() == Stage.WAITING && item.move().hold();
         }
         Counts counts = new Counts(
                 items.size(),
@@ -61,30 +116,26 @@ final class BatchProgress {
                 .limit(PROBLEMS_SHOWN)
                 .map(item -> new MovePlan.Problem(item.move().line(), item.detail()))
                 .toList();
-        Optional<Long> eta = eta(counts.waiting() + counts.moving(), left, desired);
-        return new Progress(obeyed, counts, done, eta, waitingFor(underWay.values(), desired), problems);
-    }
-
-    private static long copied(BatchItem item, Optional<MoveStatus> move) {
-        return item.stage().compareTo(Stage.PROMOTED) >= 0
-                ? item.bytes()
-                : move.map(it -> (long) (item.bytes() * it.progress().fraction()))
-                        .orElse(0L);
-    }
-
-    private Optional<Long> eta(int moves, long bytes, DesiredState desired) {
-        if (moves == 0 || desired.isPause()) {
-            firstForecast = Optional.empty();
-            return Optional.empty();
-        }
-        double forecast = DurationEstimate.seconds(moves, bytes, Optional.empty());
-        if (firstForecast.isEmpty()) {
-            firstForecast = Optional.of(forecast);
-            sinceNanos = loop.nanos();
-        }
-        double spent = (double) (loop.nanos() - sinceNanos) / TimeUnit.SECONDS.toNanos(1);
-        double earned = Math.max(0, firstForecast.get() - forecast);
-        return Optional.of((long) Math.ceil(forecast * (spent + TRUST_SECONDS) / (earned + TRUST_SECONDS)));
+        MoveBatch.Outlook timed = forecast.after(
+                ports.loop().nanos(),
+                new BatchForecast.Work(movesDone, (double) done),
+                new BatchForecast.Work(movesLeft, (double) left),
+                background.limits(),
+                desired.isPause() || background.isAnySiteHeld());
+        MoveBatch.Outlook outlook =
+                needsOperator || counts.waiting() + counts.moving() == 0 ? MoveBatch.Outlook.NONE : timed;
+        List<MoveStatus> noted = underWay.values().stream()
+                .filter(it -> watched.contains(it.table()))
+                .toList();
+        return new Summed(
+                new Progress(
+                        obeyed,
+                        counts,
+                        done,
+                        outlook.eta().map(Duration::toSeconds),
+                        waitingFor(noted, desired),
+                        problems),
+                outlook);
     }
 
     /** What most of the moves wait for. Those in the queue wait for the others, so they count only if they are all. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.schedule.BatchGate;
 import dev.decant.operations.batch.BatchStore.Plan;
 import dev.decant.operations.batch.BatchStore.Turn;
@@ -35,6 +36,7 @@ public final class BatchScheduler implements BatchGate {
     private final Ports ports;
     private final Settings settings;
     private final String run;
+    private final BackgroundControl background;
     private final Predicate<String> owns;
     private final BatchStore batchStore;
     private final CatalogAccess catalogAccess;
@@ -56,7 +58,9 @@ public final class BatchScheduler implements BatchGate {
             String run,
             CatalogAccess catalogAccess,
             BatchingDelay batchingDelay,
+            BackgroundControl background,
             Predicate<String> owns) {
+        this.background = background;
         this.ports = ports;
         this.settings = settings;
         this.run = run;
@@ -215,7 +219,15 @@ public final class BatchScheduler implements BatchGate {
             MoveBatch batch = now.get().batch();
             BatchItemExecutor executor =
                     new BatchItemExecutor(settings, catalogAccess.catalog(), moves, batch.header());
-            BatchDriver driver = new BatchDriver(ports, settings, batchStore, executor, batch, turn, items);
+            BatchDriver driver = new BatchDriver(
+                    ports,
+                    settings,
+                    batchStore,
+                    executor,
+                    new BatchProgress(ports, settings, background, batch),
+                    batch,
+                    turn,
+                    items);
             drivers.put(header.id(), driver);
             return driver.round(batch);
         });

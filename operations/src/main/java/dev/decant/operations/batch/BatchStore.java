@@ -12,6 +12,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,7 +53,11 @@ final class BatchStore {
     private static final String ROLLED_BACK = " rolled-back";
     private static final String EXPIRED = " expired";
     private static final String TURN = " turn";
-    private static final int LINES_PER_READ = 8;
+    private static final String FRACTION = " fraction";
+    private static final String ETA = " eta";
+    private static final Duration ETA_FADES = Duration.ofSeconds(6);
+    private static final double FRACTION_STAMPS = 1e9;
+    private static final int LINES_PER_READ = 10;
     private static final int PAGES_SETTLED_AT_ONCE = 8;
     private static final long REPORTS_PER_TURN = 1L << 24;
     private static final long ENDED_REPORTS = 1L << 47;
@@ -133,6 +138,27 @@ final class BatchStore {
     CompletableFuture<Void> report(Header header, Turn turn, long count, Progress progress) {
         long stamp = Math.min(turn.number() * REPORTS_PER_TURN + count, ENDED_REPORTS - 1);
         return write(header.id() + PROGRESS, stamp + (progress.hasEnded() ? ENDED_REPORTS : 0), progress.toBytes());
+    }
+
+    /** A fraction is its row's stamp, so it never goes back. */
+    CompletableFuture<Void> report(
+            Header header, Turn turn, long count, MoveBatch.Outlook before, MoveBatch.Outlook now) {
+        MetadataRow eta =
+                new MetadataRow(header.id() + ETA, turn.number() * REPORTS_PER_TURN + count, encode(now.eta()));
+        return CompletableFuture.allOf(
+                now.fraction()
+                        .filter(it -> it > before.fraction().orElse(-1.0) + 1 / FRACTION_STAMPS)
+                        .map(it -> write(header.id() + FRACTION, 1 + (long) (it * FRACTION_STAMPS), NOTHING))
+                        .orElse(Async.done()),
+                now.eta().isEmpty() && before.eta().isEmpty()
+                        ? Async.done()
+                        : metadata.write(BATCHES.keptFor(ETA_FADES), List.of(eta)));
+    }
+
+    private static byte[] encode(Optional<Duration> eta) {
+        return RecordCodec.out()
+                .optional(eta, (out, it) -> out.number(it.toMillis()))
+                .seal();
     }
 
     /** Above every other, since a report that failed may land later. It must reach every site, as none will follow. */
@@ -222,7 +248,13 @@ final class BatchStore {
                                 .orElse(Progress.before(header)),
                         lines.apply(header.name() + ROLLED_BACK)
                                 .map(MetadataRow::stamp)
-                                .orElse(0L)),
+                                .orElse(0L),
+                        new MoveBatch.Outlook(
+                                lines.apply(header.id() + FRACTION).map(line -> (line.stamp() - 1) / FRACTION_STAMPS),
+                                lines.apply(header.id() + ETA)
+                                        .flatMap(line -> RecordCodec.read(
+                                                line.value(),
+                                                in -> in.optional(it -> Duration.ofMillis(it.number())))))),
                 lines.apply(header.id() + TURN)
                         .map(line -> new Turn(line.stamp(), RecordCodec.read(line.value(), RecordCodec.In::text))),
                 report.filter(line -> line.stamp() == LAST_REPORT).isPresent(),

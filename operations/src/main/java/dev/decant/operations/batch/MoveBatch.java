@@ -4,6 +4,7 @@ import dev.decant.operations.plan.DurationEstimate;
 import dev.decant.operations.plan.MovePlan;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.support.RecordCodec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -13,8 +14,16 @@ import java.util.stream.Stream;
  * One batch as a site sees it: what was applied, what operators want of it now, and how far it has come.
  *
  * @param rolledBack how many of its tables a rollback of the batch has ordered back
+ * @param outlook what its driver has measured
  */
-public record MoveBatch(Header header, DesiredState desired, Progress progress, long rolledBack) {
+public record MoveBatch(Header header, DesiredState desired, Progress progress, long rolledBack, Outlook outlook) {
+    /**
+     * @param fraction of its time. Empty if no driver has timed it, as when its moves are held
+     * @param eta empty while that depends on a fault or an operator. It fades unless the driver renews it
+     */
+    public record Outlook(Optional<Double> fraction, Optional<Duration> eta) {
+        static final Outlook NONE = new Outlook(Optional.empty(), Optional.empty());
+    }
 
     /** @param origin where the plan was applied */
     public record Header(String name, String digest, Order.Origin origin, int moves, long bytes) {
@@ -80,6 +89,7 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress, 
      * What the driver last reported.
      *
      * @param obeyed the latest desired state that it has passed on to every move under way
+     * @param etaSeconds only for servers of earlier releases, which know no {@link Outlook}
      * @param problems the first few lines that were refused
      */
     public record Progress(
@@ -181,7 +191,14 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress, 
                 header.origin(),
                 header.moves() + rival.header.moves(),
                 header.bytes() + rival.header.bytes());
-        return new MoveBatch(both, desired, progress.plus(rival.progress), rolledBack);
+        return new MoveBatch(
+                both,
+                desired,
+                progress.plus(rival.progress),
+                rolledBack,
+                new Outlook(
+                        Optional.empty(),
+                        eta().flatMap(own -> rival.eta().map(other -> own.compareTo(other) > 0 ? own : other))));
     }
 
     public boolean hasEnded() {
@@ -195,9 +212,16 @@ public record MoveBatch(Header header, DesiredState desired, Progress progress, 
         return desired.isCancel() ? State.CANCELLING : desired.isPause() ? State.PAUSED : State.RUNNING;
     }
 
-    /** Of the work, in which each move counts beside its bytes: thousands of small tables take their time too. */
+    /** The time until the last promotion. */
+    public Optional<Duration> eta() {
+        return hasEnded() ? Optional.of(Duration.ZERO) : outlook.eta().filter(any -> state() == State.RUNNING);
+    }
+
+    /** Of its time, if that has been measured. Otherwise of the usual time of its moves and their bytes. */
     public double fraction() {
-        return DurationEstimate.work(progress.moves().promoted(), progress.bytes())
-                / DurationEstimate.work(header.moves(), header.bytes());
+        return outlook.fraction()
+                .filter(any -> !hasEnded())
+                .orElse(DurationEstimate.work(progress.moves().promoted(), progress.bytes())
+                        / DurationEstimate.work(header.moves(), header.bytes()));
     }
 }

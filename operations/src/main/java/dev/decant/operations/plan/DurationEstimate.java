@@ -5,8 +5,8 @@ import java.util.Optional;
 
 /** How long moves should take, before any has been timed. The rates are those of a dozen busy nodes, rounded down. */
 public final class DurationEstimate {
-    private static final double BYTES_PER_SECOND = 50e6;
-    private static final double MOVES_PER_SECOND = 20;
+    public static final double BYTES_PER_SECOND = 50e6;
+    public static final double MOVES_PER_SECOND = 20;
     private static final double LEAST_SECONDS = 2;
 
     private DurationEstimate() {}

@@ -1,55 +1,78 @@
 package dev.decant.operations.tables;
 
-import dev.decant.mover.copy.Checkpoints.Checkpoint;
-import dev.decant.mover.copy.Checkpoints.Prefill;
-import dev.decant.protocol.catalog.CopyTotals;
+import dev.decant.mover.progress.FillBoard;
+import dev.decant.mover.progress.FillMarks.FillMark;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 
-/** How far a move has come. It goes over its table twice, to fill the mirror and to verify it, and each counts as half. */
-final class MoveProgress {
-    /** The steps that follow both passes cost little, but may wait long, and a move must not look done meanwhile. */
-    private static final double BOTH_PASSES = 0.99;
+/** How far a move has come and how long it will take, by its facts and by what its movers have measured. */
+record MoveProgress(Map<String, FillMark> marks, FillBoard board) {
+    static final MoveProgress UNMEASURED = new MoveProgress(Map.of(), FillBoard.EMPTY);
 
-    private MoveProgress() {}
+    /** The steps that follow the fill cost little, but may wait long, and a move must not look done meanwhile. */
+    private static final double FILL = 0.99;
 
-    static MoveStatus.Progress of(OrderState move, Prefill passes, List<String> sites) {
-        List<Fact.Confirmed> finished = move.confirmations().stream()
-                .filter(it -> it.step() == Step.CREATED)
+    private static final List<Step> STEPS_TO_CONFIRM =
+            List.of(Step.CREATED, Step.MIRRORING, Step.COPIED, Step.PROMOTED);
+    private static final long STEP_MILLIS = 300;
+
+    /** A step after the fill that takes longer than this waits for something that cannot be timed. */
+    private static final Duration STEP_IS_STUCK = Duration.ofSeconds(8);
+
+    /** @param hosts the sites that fill its mirror */
+    MoveStatus.Progress of(OrderState move, List<String> hosts) {
+        List<FillMark> bySite = hosts.stream()
+                .map(site -> move.confirmation(Step.CREATED, site)
+                        .map(it -> new FillMark(1, it.tally().rows(), it.tally().bytes()))
+                        .orElse(marks.getOrDefault(site, FillMark.NONE)))
                 .toList();
-        List<String> finishedSites = finished.stream().map(Fact.Confirmed::site).toList();
-        CopyTotals sum = CopyTotals.NONE;
-        double share = 0;
-        for (Fact.Confirmed site : finished) {
-            sum = sum.plus(site.tally());
-            share = Math.max(share, site.tally().covered());
-        }
-        for (Checkpoint slice : passes.fill()) {
-            sum = finishedSites.contains(slice.site()) ? sum : sum.plus(slice.tally());
-            share = Math.max(share, slice.share());
-        }
-        // Where each site copies the whole table, the sum counts every row once a site.
-        long copies = Math.max(1, Math.round(share * sites.size()));
-        double verified = sites.stream()
-                .mapToDouble(site -> finishedSites.contains(site) ? 1 : verifiedIn(site, passes))
-                .average()
-                .orElse(0);
-        // A rollback fills nothing, and only verifies.
-        double filled = Math.max(verified, Math.min(1, sum.covered() / copies));
-        double passed = move.reached(Step.MIRRORING) ? 1 : (filled + verified) / 2;
-        double fraction = move.reached(Step.CONSISTENT) ? 1 : BOTH_PASSES * passed;
-        return new MoveStatus.Progress(sum.rows() / copies, sum.bytes() / copies, fraction);
+        double filled = move.reached(Step.MIRRORING) ? 1 : mean(bySite, FillMark::fraction);
+        // A site that was added later has copied nothing.
+        List<FillMark> copying = bySite.stream()
+                .filter(it -> it.rows() > 0 || !move.reached(Step.MIRRORING))
+                .toList();
+        return new MoveStatus.Progress(
+                (long) mean(copying, it -> (double) it.rows()),
+                (long) mean(copying, it -> (double) it.bytes()),
+                move.reached(Step.CONSISTENT) ? 1 : FILL * filled);
     }
 
-    /** Later rounds go over some ranges again, once the first has covered them all. */
-    private static double verifiedIn(String site, Prefill passes) {
-        return Math.min(
-                1,
-                passes.verification().stream()
-                        .filter(slice -> slice.site().equals(site))
-                        .mapToDouble(slice -> slice.tally().covered())
-                        .sum());
+    /** Until every site has promoted a move that no operator stops. Empty if that cannot be told. */
+    Optional<Duration> eta(OrderState move, List<String> hosts, long wallMicros) {
+        Duration steps = Duration.ofMillis(STEP_MILLIS
+                * STEPS_TO_CONFIRM.stream()
+                        .filter(it -> it.isAtLeast(move.step()))
+                        .count());
+        List<String> filling = move.step() == Step.QUEUED
+                ? List.of(move.order().origin().site())
+                : move.step() == Step.CREATED
+                                && move.rank().made(move.order().target().orElseThrow())
+                        ? move.awaited(hosts)
+                        : List.of();
+        if (filling.isEmpty()) {
+            long lastStep = move.confirmations().stream()
+                    .mapToLong(Fact.Confirmed::micros)
+                    .max()
+                    .orElse(move.order().origin().micros());
+            return Optional.of(steps).filter(any -> wallMicros - lastStep < STEP_IS_STUCK.toMillis() * 1000);
+        }
+        List<Double> known = filling.stream()
+                .flatMap(site -> board.secondsLeft(site, move.order().moveId()).stream())
+                .toList();
+        // In the first moment, some sites have yet to say that they have begun.
+        return known.stream()
+                .max(Double::compare)
+                .filter(any -> known.size() == filling.size() || marks.isEmpty())
+                .map(seconds -> steps.plusMillis((long) (1000 * seconds)));
+    }
+
+    private static double mean(List<FillMark> all, ToDoubleFunction<FillMark> figure) {
+        return all.stream().mapToDouble(figure).average().orElse(0);
     }
 }

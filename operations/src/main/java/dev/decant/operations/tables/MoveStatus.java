@@ -4,6 +4,7 @@ import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.row.Storage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +31,7 @@ public record MoveStatus(
         boolean cancellable,
         Optional<String> waitingFor,
         Progress progress,
+        Optional<Duration> forecast,
         List<Fact.Confirmed> timeline,
         List<String> sites,
         Erasure erasure) {
@@ -78,6 +80,7 @@ public record MoveStatus(
                 cancellable,
                 obstacle,
                 progress,
+                forecast,
                 timeline,
                 sites,
                 other);
@@ -102,6 +105,11 @@ public record MoveStatus(
                 .map(Fact.Confirmed::site)
                 .toList();
         return step.isAtLeast(Step.EXPIRED) || promoted.containsAll(sites);
+    }
+
+    /** The time until the last site's promotion. Empty while that depends on a fault or an operator, and before anything is measured. */
+    public Optional<Duration> eta() {
+        return promotedEverywhere() ? Optional.of(Duration.ZERO) : forecast;
     }
 
     public String state() {

@@ -3,9 +3,9 @@ package dev.decant.operations.tables;
 import dev.decant.mover.catalog.CollectionBoard;
 import dev.decant.mover.catalog.OrderArchive;
 import dev.decant.mover.config.Settings;
-import dev.decant.mover.copy.Checkpoints;
-import dev.decant.mover.copy.Checkpoints.Prefill;
 import dev.decant.mover.groups.Erasures;
+import dev.decant.mover.progress.FillBoard;
+import dev.decant.mover.progress.FillMarks;
 import dev.decant.mover.schedule.WaitReasons;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Fact;
@@ -23,6 +23,7 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.PlacementName;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.sites.SiteFact;
+import dev.decant.protocol.support.SharedRounds;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,7 @@ final class StatusReporter {
     private final Ports ports;
     private final Settings settings;
     private final WaitReasons notes;
-    private final Checkpoints checkpoints;
+    private final SharedRounds<String, String, FillBoard> boards;
     private final OrderArchive history;
 
     StatusReporter(Ports ports, Settings settings) {
@@ -43,7 +44,9 @@ final class StatusReporter {
         this.settings = settings;
         this.notes = new WaitReasons(ports, settings);
         this.history = new OrderArchive(ports.metadata());
-        this.checkpoints = new Checkpoints(ports, settings);
+        this.boards = new SharedRounds<>(
+                Integer.MAX_VALUE,
+                (all, asked) -> FillBoard.read(ports, settings.limits().partitionPageLines()));
     }
 
     CompletableFuture<TableStatus> ofTable(TableFacts facts) {
@@ -77,17 +80,20 @@ final class StatusReporter {
                 && incarnation.wasNeverServedIn(settings.site(), settings.sites());
     }
 
-    /** The movers' notes and checkpoints only add detail, so a status does without them if it must. */
+    /** The movers' notes and measures only add detail, so a status does without them if it must. */
     CompletableFuture<MoveStatus> ofMove(TableFacts facts, OrderState order) {
         OrderState move = facts.asShown(order, settings.sites());
         boolean active = facts.isLatest(move.rank(), settings.sites()) && !move.isPurgedIn(purging(move));
         CompletableFuture<List<String>> noted = active
                 ? notes.about(workedOn(facts, move)).exceptionally(failure -> List.of())
                 : CompletableFuture.completedFuture(List.of());
-        CompletableFuture<Prefill> copying = move.step() == Step.CREATED
-                ? checkpoints.prefillOf(move.order().moveId()).exceptionally(failure -> Prefill.NONE)
-                : CompletableFuture.completedFuture(Prefill.NONE);
-        return noted.thenCombine(copying, (obstacles, passes) -> ofMove(facts, move, obstacles, passes))
+        CompletableFuture<MoveProgress> copying = move.reached(Step.MIRRORING)
+                ? CompletableFuture.completedFuture(MoveProgress.UNMEASURED)
+                : new FillMarks(ports.metadata())
+                        .of(move.order().moveId())
+                        .thenCombine(boards.join("", facts.table()), MoveProgress::new)
+                        .exceptionally(failure -> MoveProgress.UNMEASURED);
+        return noted.thenCombine(copying, (obstacles, measured) -> ofMove(facts, move, obstacles, measured))
                 .thenCompose(status -> withTrueSource(facts, move, status))
                 .thenCompose(status -> withErasure(facts, status));
     }
@@ -160,10 +166,11 @@ final class StatusReporter {
 
     /** From the facts alone. */
     MoveStatus brief(TableFacts facts, OrderState move) {
-        return ofMove(facts, facts.asShown(move, settings.sites()), List.of(), Prefill.NONE);
+        return ofMove(facts, facts.asShown(move, settings.sites()), List.of(), MoveProgress.UNMEASURED);
     }
 
-    private MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, Prefill passes) {
+    private MoveStatus ofMove(TableFacts facts, OrderState move, List<String> obstacles, MoveProgress measured) {
+        List<String> hosts = settings.sitesOf(move.order().target().orElseThrow());
         boolean purged = move.isPurgedIn(purging(move));
         boolean driven = facts.isLatest(move.rank(), settings.sites());
         Storage from = from(facts, move).orElseThrow();
@@ -185,8 +192,10 @@ final class StatusReporter {
                         ? waitingFor(
                                 facts.table(), facts.incarnationOf(move.rank()).orElseThrow(), move, obstacles)
                         : Optional.empty(),
-                MoveProgress.of(
-                        move, passes, settings.sitesOf(move.order().target().orElseThrow())),
+                measured.of(move, hosts),
+                driven && !move.isPaused() && !move.isHeld()
+                        ? measured.eta(move, hosts, ports.loop().wallMicros())
+                        : Optional.empty(),
                 move.confirmations(),
                 settings.sites(),
                 move.order().collects() ? MoveStatus.Erasure.PENDING : MoveStatus.Erasure.NEVER);

@@ -17,6 +17,7 @@ import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,7 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements 
             long rolledBack,
             Progress progress,
             @Nullable Long etaSeconds,
+            @Nullable Long etaMillis,
             @Nullable String waitingFor,
             List<MovePlan.Problem> problems) {
         static Shown of(MoveBatch batch) {
@@ -78,7 +80,8 @@ public record BatchRoutes(BatchCommands batches, PlanCommands plans) implements 
                     batch.progress().moves(),
                     batch.rolledBack(),
                     new Progress(batch.progress().bytes(), batch.header().bytes(), batch.fraction()),
-                    batch.progress().etaSeconds().orElse(null),
+                    batch.eta().map(it -> (it.toMillis() + 999) / 1000).orElse(null),
+                    batch.eta().map(Duration::toMillis).orElse(null),
                     batch.progress().waitingFor().orElse(null),
                     batch.progress().problems());
         }

@@ -1,0 +1,212 @@
+package dev.decant.sim.batch;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.decant.mover.config.Limits;
+import dev.decant.operations.batch.MoveBatch;
+import dev.decant.operations.tables.MoveStatus;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.sim.SimulatedProcess;
+import dev.decant.store.transfer.TransferCalls;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** At a steady rate a fraction is within 0.2 of the share of the time, and from a quarter of the way on the ETA is within a factor of 1.5. */
+class ProgressTest {
+    private static final long RATE = 100_000;
+
+    /** The last moments are too short for a factor to mean anything. */
+    private static final double LEAST_SECONDS_LEFT = 10;
+
+    private record Look(double at, double fraction, Optional<Duration> eta) {}
+
+    private int movesAtOnce = Limits.STANDARD.movesAtOnce();
+
+    private final Fleet fleet = new Fleet(1, new Limits() {
+        @Override
+        public long chunkBytes() {
+            return 800_000;
+        }
+
+        @Override
+        public long sliceBytes() {
+            return 2_000_000;
+        }
+
+        @Override
+        public int movesAtOnce() {
+            return movesAtOnce;
+        }
+    });
+
+    private final List<Look> looks = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/"})
+    void ofAMoveUnderAGreatestRate(String separator) {
+        fleet.create(List.of("t"), "hot", separator, 600);
+        fleet.cap(RATE);
+        watch(fleet.start("t", "cold", 4, false, 0), 1);
+        expectTrue();
+    }
+
+    /** Nothing tells the mover this proportion, and it learns it from the first move. */
+    @ParameterizedTest
+    @CsvSource({"2000, 100", "700, 1400"})
+    void ofAMoveThatOnlyItsNodesHoldBack(int loadNanos, int verifyNanos) {
+        fleet.create(List.of("t"), "hot", "/", 1200);
+        fleet.world.nodes().network().intercept(request -> {
+            if (request.call().body() instanceof TransferCalls.Send send) {
+                request.holdAnswer(go -> fleet.world
+                        .timeline()
+                        .after(send.bytes() * (send.baseline().isPresent() ? loadNanos : verifyNanos), go));
+            }
+            return false;
+        });
+        watch(fleet.start("t", "cold", 1, false, 0), 1);
+        looks.clear();
+        fleet.world.runFor(ofSeconds(10));
+        watch(fleet.start("t", "hot", 1, false, 0), 1);
+        expectTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 0.3", "'', 0.7", "/, 0.3", "/, 0.7"})
+    void throughTheDeathOfEveryMover(String separator, double fraction) {
+        fleet.create(List.of("t"), "hot", separator, 600);
+        fleet.cap(RATE);
+        MoveStatus move = fleet.start("t", "cold", 4, false, 0);
+        watch(move, fraction);
+        fleet.deployment.movers().forEach(it -> it.machine().crash());
+        fleet.world.runFor(ofSeconds(7));
+        assertThat(fleet.now(move).eta()).isEmpty();
+        int before = looks.size();
+        fleet.deployment.movers().forEach(SimulatedProcess::restart);
+        watch(move, 1);
+
+        expectTrueFractions();
+        expectTrueEtas(looks.subList(before + 20, looks.size()));
+        assertThat(fleet.now(move).progress().rows()).isBetween(600L, 630L);
+    }
+
+    @Test
+    void aQueuedMoveCountsItsWait() {
+        movesAtOnce = 1;
+        List<String> tables = Fleet.names("t", 6);
+        fleet.create(tables, "hot", "", 100);
+        fleet.cap(RATE);
+        List<MoveStatus> moves =
+                tables.stream().map(it -> fleet.start(it, "cold", 1, false, 0)).toList();
+        fleet.world.runFor(ofSeconds(3));
+        MoveStatus last = moves.stream()
+                .map(fleet::now)
+                .filter(it -> it.step() == Step.QUEUED)
+                .reduce((one, later) -> later)
+                .orElseThrow();
+        watch(last, 1);
+
+        assertThat(last.progress().fraction()).isZero();
+        expectTrueEtas(looks);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 10, 10", "60, 5, 300", "3, 200, 200"})
+    void ofABatchUnderAGreatestRate(int tables, int documents, int ofLargest) {
+        List<String> names = Fleet.names("t", tables);
+        fleet.create(names.subList(0, 1), "hot", "", ofLargest);
+        fleet.create(names.subList(1, tables), "hot", "", documents);
+        fleet.cap(RATE);
+        watchBatch(names);
+        expectTrue();
+    }
+
+    @Test
+    void ofABatchThatItsNumberOfMovesHoldsBack() {
+        movesAtOnce = 1;
+        List<String> names = Fleet.names("t", 80);
+        fleet.create(names, "hot", "", 1);
+        watchBatch(names);
+        expectTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cut", "hold", "pause", "movers"})
+    void thereIsNoEtaWhileItDependsOnAFaultOrAnOperator(String cause) {
+        fleet.create(List.of("t"), "hot", "", 600);
+        fleet.cap(RATE);
+        fleet.apply(List.of("t"), "placement=cold");
+        fleet.world.runFor(ofSeconds(10));
+        assertThat(fleet.batch().eta()).isPresent();
+
+        switch (cause) {
+            case "cut" -> fleet.world.backend().cutOff(Fleet.WEST, true, true);
+            case "hold" -> fleet.ask(Fleet.WEST, server -> server.background().hold(ofMinutes(5)));
+            case "pause" -> fleet.ask(Fleet.EAST, server -> server.batches().pause("b"));
+            default -> fleet.deployment.movers().forEach(it -> it.machine().crash());
+        }
+        fleet.world.runFor(ofSeconds(20));
+
+        assertThat(fleet.table("t").move().orElseThrow().eta()).isEmpty();
+        assertThat(fleet.batch().eta()).isEmpty();
+    }
+
+    private void watch(MoveStatus move, double until) {
+        fleet.await(ofMinutes(10), () -> {
+            MoveStatus now = fleet.now(move);
+            look(now.progress().fraction(), now.eta());
+            return now.promotedEverywhere() || (until < 1 && now.progress().fraction() >= until);
+        });
+    }
+
+    private void watchBatch(List<String> tables) {
+        fleet.apply(tables, "placement=cold");
+        fleet.await(ofMinutes(10), () -> {
+            MoveBatch batch = fleet.batch();
+            look(batch.fraction(), batch.eta());
+            return batch.hasEnded();
+        });
+    }
+
+    private void look(double fraction, Optional<Duration> eta) {
+        looks.add(new Look(fleet.world.timeline().now() / 1e9, fraction, eta));
+    }
+
+    private void expectTrue() {
+        expectTrueFractions();
+        expectTrueEtas(looks.stream().filter(it -> shareOfTime(it) >= 0.25).toList());
+    }
+
+    private void expectTrueFractions() {
+        assertThat(end() - looks.get(0).at).isGreaterThan(2 * LEAST_SECONDS_LEFT);
+        assertThat(looks.stream().map(Look::fraction).toList()).isSorted();
+        looks.forEach(it -> assertThat(it.fraction - shareOfTime(it))
+                .as("%s of %s", it, end())
+                .isBetween(-0.2, 0.2));
+    }
+
+    private void expectTrueEtas(List<Look> some) {
+        some.stream()
+                .filter(it -> end() - it.at > LEAST_SECONDS_LEFT)
+                .forEach(it -> assertThat(it.eta
+                                .map(eta -> eta.toMillis() / 1e3 / (end() - it.at))
+                                .orElse(0.0))
+                        .as("%s of %s", it, end())
+                        .isBetween(1 / 1.5, 1.5));
+    }
+
+    private double shareOfTime(Look look) {
+        return (look.at - looks.get(0).at) / (end() - looks.get(0).at);
+    }
+
+    private double end() {
+        return looks.get(looks.size() - 1).at;
+    }
+}
