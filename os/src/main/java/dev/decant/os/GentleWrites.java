@@ -2,13 +2,17 @@ package dev.decant.os;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
-import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.List;
+import java.nio.file.StandardOpenOption;
 
-/** Writes a large file so that others' syncs never queue behind more than one part of it. */
-public final class GentleWrites {
+/**
+ * Writes a new file so that others' syncs never queue behind more than one part of it. The native calls are only hints: any error of a
+ * write is reported by {@link #sync}.
+ */
+public final class GentleWrites implements AutoCloseable {
     private static final int READ_ONLY = 0;
     private static final int WRITE_AND_WAIT = 1 | 2 | 4;
     private static final int NOT_NEEDED = 4;
@@ -17,28 +21,40 @@ public final class GentleWrites {
         Native.register(Platform.C_LIBRARY_NAME);
     }
 
-    private GentleWrites() {}
+    private final FileChannel out;
+    private final int descriptor;
+    private long written;
 
-    /**
-     * Makes the file and syncs it. It is then dropped from the kernel's cache, so its first reader sees what the disk has. The
-     * native calls are only hints: any error of a write is reported by the last sync.
-     */
-    public static void create(Path file, List<byte[]> parts) throws IOException {
-        try (FileOutputStream out = new FileOutputStream(file.toFile())) {
-            int descriptor = open(file.toString(), READ_ONLY);
-            try {
-                long at = 0;
-                for (byte[] part : parts) {
-                    out.write(part);
-                    sync_file_range(descriptor, at, part.length, WRITE_AND_WAIT);
-                    at += part.length;
-                }
-                out.getChannel().force(true);
-                posix_fadvise(descriptor, 0, 0, NOT_NEEDED);
-            } finally {
-                close(descriptor);
-            }
+    public GentleWrites(Path file) throws IOException {
+        out = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        descriptor = open(file.toString(), READ_ONLY);
+    }
+
+    /** Returns once the disk has taken it. */
+    public void add(ByteBuffer part) throws IOException {
+        int bytes = part.remaining();
+        while (part.hasRemaining()) {
+            out.write(part);
         }
+        sync_file_range(descriptor, written, bytes, WRITE_AND_WAIT);
+        written += bytes;
+    }
+
+    public void sync() throws IOException {
+        out.force(true);
+    }
+
+    @Override
+    public void close() throws IOException {
+        close(descriptor);
+        out.close();
+    }
+
+    /** Takes a file that has been synced out of the kernel's cache. */
+    public static void uncache(Path file) {
+        int opened = open(file.toString(), READ_ONLY);
+        posix_fadvise(opened, 0, 0, NOT_NEEDED);
+        close(opened);
     }
 
     private static native int open(String path, int flags);

@@ -5,6 +5,7 @@ import dev.decant.protocol.port.BackgroundPolicy;
 import dev.decant.storage.disk.RocksDisks;
 import dev.decant.storage.work.PacedWorkers;
 import dev.decant.store.call.NodeCalls;
+import dev.decant.wire.WireFiles;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -18,6 +19,7 @@ final class StorageGauges {
             MeterRegistry meters,
             Supplier<NodeCalls.Report> report,
             RocksDisks disks,
+            WireFiles files,
             PacedWorkers workers,
             WorkBudget budget) {
         gauge(
@@ -48,6 +50,7 @@ final class StorageGauges {
                 "What is left of the disk",
                 () -> disks.space().freeBytes());
         gauge(meters, "cache.used.bytes", "Cached blocks and write buffers", disks::memoryBytes);
+        gauge(meters, "offered.bytes", "Files in its memory that wait to be fetched", files::offeredBytes);
         gauge(meters, "background.waiting", "Pieces of work that wait for the budget", workers::waiting);
         gauge(
                 meters,

@@ -14,6 +14,7 @@ import dev.decant.store.call.NodeCalls;
 import dev.decant.store.format.Group;
 import dev.decant.store.host.StoreNode;
 import dev.decant.store.port.NodePorts;
+import dev.decant.wire.WireFiles;
 import dev.decant.wire.WireListener;
 import dev.decant.wire.WireNetwork;
 import dev.decant.wire.process.JsonLogs;
@@ -57,6 +58,7 @@ final class StorageProcess {
     private final NettyLoop loop;
     private final RocksDisks disks;
     private final WireNetwork network;
+    private final WireFiles files;
     private final StoreNode node;
     private final WireListener calls;
     private final StatusPort status;
@@ -78,7 +80,8 @@ final class StorageProcess {
                 Path.of(config.data()), config.name(), config.site(), (long) config.cacheMiB() << 20, cores);
         disks = new RocksDisks(setup, Proofs.ofMachine(), loop, diskBudget, diskBudget);
         network = new WireNetwork(loop, config.credentials());
-        NodePorts ports = new NodePorts(loop, network, disks, workers, new LoggingEventListener(meters));
+        files = new WireFiles(config.node().address(), config.credentials(), budget::charge);
+        NodePorts ports = new NodePorts(loop, network, files, disks, workers, new LoggingEventListener(meters));
         loop.reportBugsTo(ports.events());
         node = onLoop(() -> new StoreNode(
                         ports,
@@ -87,14 +90,14 @@ final class StorageProcess {
                         new HeapLimits(Runtime.getRuntime().maxMemory())))
                 .join();
         report = onLoop(node::report).join();
-        calls = new WireListener(loop, config.credentials(), node);
+        calls = new WireListener(loop, config.credentials(), node).serving(files);
         status = new StatusPort(
                 () -> onLoop(this::waitingFor),
                 meters::scrape,
                 MetricsGate.of(new Tokens(loop, node.catalog(), new SecureRandom(), null), loop),
                 config.credentials().forAnyCaller(),
                 StatusPort::isLocal);
-        StorageGauges.register(meters, () -> report, disks, workers, budget);
+        StorageGauges.register(meters, () -> report, disks, files, workers, budget);
         ReleaseGauges.register(meters, node.level());
         loop.execute(() -> diskBudget.start(loop));
     }
@@ -153,6 +156,7 @@ final class StorageProcess {
                     isStopping = true;
                     calls.close();
                     network.close();
+                    files.close();
                     return node.stop();
                 })
                 .thenCompose(stopped -> stopped)

@@ -37,6 +37,7 @@ final class ServedSocket extends FramedSocket {
     /** Null while the caller is a stranger. */
     private @Nullable LaneRoom room;
 
+    private boolean isForFiles;
     private boolean isCompressed;
     private long arrivingBytes;
     private long requestBytes;
@@ -66,7 +67,7 @@ final class ServedSocket extends FramedSocket {
             }
             return true;
         }
-        if (next.kind() != Kind.REQUEST || next.id() == 0) {
+        if (isForFiles || next.kind() != Kind.REQUEST || next.id() == 0) {
             throw new IllegalArgumentException("a caller sent something other than a request");
         }
         long cost = (long) CALL_BYTES + next.plainBytes();
@@ -97,6 +98,9 @@ final class ServedSocket extends FramedSocket {
             send(Kind.FAILURE, 0, "it does not accept this secret".getBytes(UTF_8), false);
             channel().flush();
             end("the secret is wrong");
+        } else if (hello.lane() == Network.Lane.FILES) {
+            isForFiles = true;
+            listener.handToFiles(this);
         } else {
             isCompressed = hello.isCompressed();
             say(Kind.PULSE, 0, EMPTY);

@@ -3,13 +3,16 @@ package dev.decant.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record WireCredentials(
         List<String> secrets, @Nullable Tls tls) {
+    static final String PROTOCOL = "TLSv1.3";
+    static final String HOST_CHECK = "HTTPS";
+
     /** The JDK would keep 20,480 for a day, whoever made them. */
     private static final int MOST_TLS_SESSIONS = 128;
 
@@ -32,10 +38,16 @@ public record WireCredentials(
             }
         }
 
+        private SslContextBuilder asCaller() {
+            return SslContextBuilder.forClient()
+                    .keyManager(new File(certificate), new File(key))
+                    .endpointIdentificationAlgorithm(HOST_CHECK);
+        }
+
         private SslContext complete(SslContextBuilder builder) {
             try {
                 return builder.trustManager(new File(trustedCertificates))
-                        .protocols("TLSv1.3")
+                        .protocols(PROTOCOL)
                         .sessionCacheSize(MOST_TLS_SESSIONS)
                         .build();
             } catch (SSLException e) {
@@ -56,10 +68,13 @@ public record WireCredentials(
     }
 
     Optional<SslContext> forCaller() {
+        return Optional.ofNullable(tls).map(it -> it.complete(it.asCaller()));
+    }
+
+    /** Its sockets must each be given {@link #PROTOCOL} and {@link #HOST_CHECK}. */
+    Optional<SSLContext> forBlockingCaller() {
         return Optional.ofNullable(tls)
-                .map(it -> it.complete(SslContextBuilder.forClient()
-                        .keyManager(new File(it.certificate), new File(it.key))
-                        .endpointIdentificationAlgorithm("HTTPS")));
+                .map(it -> ((JdkSslContext) it.complete(it.asCaller().sslProvider(SslProvider.JDK))).context());
     }
 
     Optional<SslContext> forListener() {

@@ -45,6 +45,7 @@ public final class WireListener implements AutoCloseable {
     private final Set<ServedSocket> sockets = new HashSet<>();
     private final Suspects suspects = new Suspects();
     private volatile @Nullable Channel port;
+    private volatile @Nullable WireFiles files;
     private long wrongSecrets;
     private long warnedAt;
 
@@ -65,6 +66,12 @@ public final class WireListener implements AutoCloseable {
         for (Lane lane : Lane.values()) {
             rooms.put(lane, new LaneRoom(laneBytes));
         }
+    }
+
+    /** From now on it gives them the connections of members that ask for files. */
+    public WireListener serving(WireFiles offered) {
+        files = offered;
+        return this;
     }
 
     /** Completes with the address that it has bound. Any thread may ask. */
@@ -120,6 +127,19 @@ public final class WireListener implements AutoCloseable {
         suspects.clear(socket.from());
         lobby.leave(socket.from(), socket);
         return Optional.of(requireNonNull(rooms.get(hello.lane())));
+    }
+
+    /** Not at once, as the handlers of the connection are still at work on its hello. */
+    void handToFiles(ServedSocket socket) {
+        sockets.remove(socket);
+        loop.execute(() -> {
+            WireFiles taker = files;
+            if (taker == null || socket.isEnded()) {
+                socket.end("it offers no files");
+            } else {
+                taker.adopt(socket.channel(), socket);
+            }
+        });
     }
 
     /** Seldom, or a stranger could fill the log's disk. */

@@ -109,4 +109,15 @@ class FramesTest {
         }
         return reader;
     }
+
+    @Property(seed = "1")
+    void anyRequestForAFileIsRefusedOrAsksForABoundedPart(@ForAll @Size(FileRequest.BYTES) byte[] bytes) {
+        try {
+            FileRequest request = FileRequest.decode(bytes);
+            assertThat(request.bytes()).isBetween(0, FileRequest.MOST_BYTES);
+            assertThat(request.encode()).isEqualTo(bytes);
+        } catch (IllegalArgumentException refusal) {
+            assertThat(refusal).hasMessageContaining("no part");
+        }
+    }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.store.port.Image;
 import dev.decant.store.port.Network.Lane;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -66,6 +67,34 @@ class TlsTest {
                     .hasMessageNotContaining("within");
         }
         assertThat(served).hasValue(0);
+    }
+
+    @Test
+    void aFileIsFetchedOnlyIfBothCertificatesAndTheHostAreRight() {
+        assertThat(fetch(showing("caller", "node"), showing("node", "caller"))).isEqualTo(Rig.noise(1, 2_000_000));
+        assertThatThrownBy(() -> fetch(showing("node", "caller"), showing("caller", "node")))
+                .hasMessageContaining("127.0.0.1")
+                .hasMessageContaining("subject alternative names");
+        for (List<WireCredentials> ends : List.of(
+                List.of(showing("other", "node"), showing("node", "caller")),
+                List.of(showing("caller", "node"), showing("other", "caller")),
+                List.of(Rig.PLAIN, showing("node", "caller")),
+                List.of(showing("caller", "node"), Rig.PLAIN))) {
+            assertThatThrownBy(() -> fetch(ends.get(0), ends.get(1)))
+                    .isInstanceOf(Unavailable.class)
+                    .hasMessageNotContaining("silent");
+        }
+    }
+
+    private byte[] fetch(WireCredentials caller, WireCredentials node) {
+        try (WireFiles builder = new WireFiles("", node, nanos -> {});
+                WireFiles receiver = new WireFiles("", caller, nanos -> {}, Rig.LONG)) {
+            builder.offer(1, Image.of(List.of(Rig.noise(1, 2_000_000))));
+            int port = rig.listen(new WireListener(rig.nodeLoop, node, Rig.ECHO).serving(builder));
+            return receiver.offeredAt("127.0.0.1:" + port, 1, 2_000_000)
+                    .parts(2_000_000)
+                    .get(0);
+        }
     }
 
     private CompletableFuture<byte[]> call(WireCredentials caller, WireCredentials node) {

@@ -40,6 +40,7 @@ public final class SimulatedNetwork {
     private final EventQueue timeline;
     private final SeededRandom random;
     private final boolean[][] cut;
+    private final SimulatedFiles files;
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<String> dark = new HashSet<>();
     private final Map<RingInSite, Long> lags = new HashMap<>();
@@ -55,6 +56,11 @@ public final class SimulatedNetwork {
         timeline = backend.timeline();
         random = backend.random();
         cut = new boolean[sites][sites];
+        files = new SimulatedFiles(backend);
+    }
+
+    public SimulatedFiles files() {
+        return files;
     }
 
     /** A node's address is its machine's name. */

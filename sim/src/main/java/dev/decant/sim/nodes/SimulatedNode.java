@@ -202,6 +202,7 @@ public final class SimulatedNode {
                 new NodePorts(
                         machine,
                         store.network().endpoint(machine),
+                        store.network().files().endpoint(machine, workers),
                         drive.mount(workers),
                         workers,
                         store.eventsOf(machine)),

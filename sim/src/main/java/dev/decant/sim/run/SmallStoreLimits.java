@@ -56,6 +56,12 @@ record SmallStoreLimits(
         return Math.min(pageBytes / 3, StoreLimits.super.partBytes());
     }
 
+    /** A third of the runs send all files in calls, as between sites and below format level 5. */
+    @Override
+    public long offeredBytes() {
+        return leafRows == 3 ? 0 : StoreLimits.super.offeredBytes();
+    }
+
     /** Slow streams are cheaper, and leave a write on just two disks for longer. */
     private static SmallStoreLimits draw(SeededRandom random) {
         StoreLimits real = StoreLimits.STANDARD;

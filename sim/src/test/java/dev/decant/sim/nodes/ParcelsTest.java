@@ -3,8 +3,10 @@ package dev.decant.sim.nodes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.mover.config.Limits;
 import dev.decant.operations.tables.MoveStatus;
 import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.transfer.TransferCalls;
 import java.util.ArrayList;
@@ -40,18 +42,58 @@ class ParcelsTest {
     }
 
     @Test
-    void aQuietTableCrossesAsOneParcelInSmallPartsAndNeedsNoMending() {
+    void aQuietTableIsFetchedAsOneParcelAndNeedsNoMending() {
         store.await(store.move("t", "cold", 1), Step.PURGED);
 
         assertThat(sent(TransferCalls.Load.class))
                 .hasSize(6)
                 .allMatch(it -> it.unlogged().length == 0 && it.logged().isEmpty())
                 .allMatch(it -> it.ahead().orElseThrow().parcels().size() == 1);
-        assertThat(sent(TransferCalls.Part.class))
-                .allMatch(it -> it.bytes().length <= StoreLimits.STANDARD.partBytes());
+        assertThat(sent(TransferCalls.Part.class)).isEmpty();
+        assertThat(store.world().nodes().network().files().offered()).isZero();
         assertThat(sent(TransferCalls.Mend.class)).isEmpty();
         IntStream.range(0, ROWS)
                 .forEach(it -> assertThat(store.get("west", "t", "k" + it)).contains(documentOf(it)));
+    }
+
+    @Test
+    void aNodeWithoutRoomBesideItsHeapSendsSmallParts() {
+        StoreLimits cramped = new StoreLimits() {
+            @Override
+            public long offeredBytes() {
+                return 0;
+            }
+        };
+        StoreWorld other = new StoreWorld(1, SimulatedStore.Shape.of(3, cramped), Limits.STANDARD, "east");
+        other.create("t", "hot", 1);
+        IntStream.range(0, ROWS).forEach(it -> other.put("east", "t", "k" + it, documentOf(it)));
+        other.world().runFor(ofSeconds(5));
+        other.world().nodes().network().intercept(it -> !requests.add(it.call().body()));
+        other.await(other.move("t", "cold", 1), Step.PURGED);
+
+        assertThat(sent(TransferCalls.Part.class))
+                .isNotEmpty()
+                .allMatch(it -> it.bytes().length <= StoreLimits.STANDARD.partBytes());
+        assertThat(sent(TransferCalls.Mend.class)).isEmpty();
+        IntStream.range(0, ROWS)
+                .forEach(it -> assertThat(other.get("east", "t", "k" + it)).contains(documentOf(it)));
+    }
+
+    @Test
+    void fetchesThatFailOnlyCostTimeAndLeaveNoFileBehind() {
+        SimulatedFiles files = store.world().nodes().network().files();
+        int[] fetches = {0};
+        files.intercept((receiver, bytes) -> {
+            if (fetches[0]++ < 10) {
+                throw new Unavailable("the connection ended");
+            }
+        });
+        store.await(store.move("t", "cold", 1), Step.PURGED);
+
+        assertThat(fetches[0]).isGreaterThan(10);
+        assertThat(files.offered()).isZero();
+        IntStream.range(0, ROWS)
+                .forEach(it -> assertThat(store.get("east", "t", "k" + it)).contains(documentOf(it)));
     }
 
     @Test
@@ -75,7 +117,7 @@ class ParcelsTest {
         store.await(move, Step.PURGED);
         store.world().runFor(ofSeconds(5));
 
-        assertThat(sent(TransferCalls.Part.class)).isNotEmpty();
+        assertThat(sent(TransferCalls.Load.class)).anyMatch(it -> it.ahead().isPresent());
         for (String site : List.of("east", "west")) {
             IntStream.range(0, ROWS)
                     .forEach(it -> assertThat(store.get(site, "t", "k" + it))

@@ -39,6 +39,9 @@ record KeyRange(Column column, byte[] from, byte[] to) {
     private static final int KEY_BYTES = 4 << 10;
     private static final int VALUE_BYTES = 20 << 10;
 
+    /** Reading each block by itself takes eight times the calls. */
+    private static final long READAHEAD_BYTES = 256 << 10;
+
     /** For a thread's scans in place. A larger key or value gets an array. */
     private static final ThreadLocal<ByteBuffer> BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(KEY_BYTES + VALUE_BYTES));
@@ -52,6 +55,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
         visit(
                 database,
                 snapshot,
+                0,
                 rows -> rows.seek(from),
                 RocksIterator::next,
                 rows -> visitor.test(rows.key(), rows.value()));
@@ -61,6 +65,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
         visit(
                 database,
                 snapshot,
+                0,
                 RocksIterator::seekToLast,
                 RocksIterator::prev,
                 rows -> visitor.test(rows.key(), rows.value()));
@@ -69,14 +74,26 @@ record KeyRange(Column column, byte[] from, byte[] to) {
     void scanInPlace(Database database, Snapshot snapshot, BiPredicate<ByteBuffer, ByteBuffer> visitor) {
         ByteBuffer key = BUFFER.get().slice(0, KEY_BYTES);
         ByteBuffer value = BUFFER.get().slice(KEY_BYTES, VALUE_BYTES);
-        visit(
-                database,
-                snapshot,
-                rows -> rows.seek(from),
-                RocksIterator::next,
-                rows -> visitor.test(
-                        rows.key(key.clear()) <= KEY_BYTES ? key : ByteBuffer.wrap(rows.key()),
-                        rows.value(value.clear()) <= VALUE_BYTES ? value : ByteBuffer.wrap(rows.value())));
+        Predicate<RocksIterator> show = rows -> visitor.test(
+                rows.key(key.clear()) <= KEY_BYTES ? key : ByteBuffer.wrap(rows.key()),
+                rows.value(value.clear()) <= VALUE_BYTES ? value : ByteBuffer.wrap(rows.value()));
+        // Most scans end after a few rows. So only one that has gone on for long reads ahead, and for that it begins
+        // anew.
+        AtomicReference<byte[]> rest = new AtomicReference<>();
+        long[] shown = {0};
+        visit(database, snapshot, 0, rows -> rows.seek(from), RocksIterator::next, rows -> {
+            if (shown[0] > READAHEAD_BYTES / 2) {
+                rest.set(rows.key());
+                return false;
+            }
+            boolean goesOn = show.test(rows);
+            shown[0] += key.limit() + value.limit();
+            return goesOn;
+        });
+        byte[] next = rest.get();
+        if (next != null) {
+            visit(database, snapshot, READAHEAD_BYTES, rows -> rows.seek(next), RocksIterator::next, show);
+        }
     }
 
     /** The rows of tables are only passed through, but for those of one hash, which clients list again and again. */
@@ -87,6 +104,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
     private void visit(
             Database database,
             @Nullable Snapshot snapshot,
+            long readahead,
             Consumer<RocksIterator> begin,
             Consumer<RocksIterator> step,
             Predicate<RocksIterator> visitor) {
@@ -103,6 +121,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
                             options.setSnapshot(snapshot)
                                     .setIterateUpperBound(end)
                                     .setIterateLowerBound(start)
+                                    .setReadaheadSize(readahead)
                                     .setFillCache(isWorthCaching(database)))) {
                 for (begin.accept(rows); rows.isValid() && visitor.test(rows); step.accept(rows)) {
                     database.requireUsable();

@@ -4,14 +4,16 @@ import dev.decant.os.MemoryFile;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.FileImages;
-import java.io.DataInputStream;
+import dev.decant.store.port.Image;
+import dev.decant.wire.WireFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +48,7 @@ record RocksImages(Database database, Staging staging) implements FileImages {
 
     /** One that was damaged in its builder's memory would else damage all three replicas at once. */
     @Override
-    public Disk.StagedFile stage(List<byte[]> image, byte[] from, byte[] to) {
+    public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
         return staging.stage(image, file -> {
             if (!refusing(() -> hasNoSequenceNumber(file))) {
                 throw new Unavailable("a file of a copy is damaged");
@@ -74,13 +76,11 @@ record RocksImages(Database database, Staging staging) implements FileImages {
     }
 
     @Override
-    public List<Disk.Entry> entriesOf(List<byte[]> image) {
+    public List<Disk.Entry> entriesOf(Image image) {
         return refusing(() -> {
             try (MemoryFile file = new MemoryFile();
-                    OutputStream out = Files.newOutputStream(file.path())) {
-                for (byte[] part : image) {
-                    out.write(part);
-                }
+                    FileChannel out = FileChannel.open(file.path(), StandardOpenOption.WRITE)) {
+                ImageParts.forEach(image, part -> refusing(() -> out.write(part)));
                 return read(file.path(), RocksImages::all);
             }
         });
@@ -129,6 +129,29 @@ record RocksImages(Database database, Staging staging) implements FileImages {
         return new Unavailable("a file of a copy cannot be used: " + cause.getMessage(), cause);
     }
 
+    /** A file in memory lasts while its channel is open. */
+    private record Built(FileChannel channel, long bytes) implements WireFiles.InFile {
+        @Override
+        public void read(long at, ByteBuffer into) {
+            for (long next = at; into.hasRemaining(); ) {
+                long from = next;
+                int read = refusing(() -> channel.read(into, from));
+                if (read < 0) {
+                    throw new Unavailable("a file of a copy is shorter than it should be");
+                }
+                next += read;
+            }
+        }
+
+        @Override
+        public void close() {
+            refusing(() -> {
+                channel.close();
+                return true;
+            });
+        }
+    }
+
     private static final class Building implements FileImages.Builder {
         private final MemoryFile file;
         private final EnvOptions plain;
@@ -161,18 +184,11 @@ record RocksImages(Database database, Staging staging) implements FileImages {
         }
 
         @Override
-        public List<byte[]> finish(int partBytes) {
+        public Image finish() {
             return refusing(() -> {
                 out.finish();
-                List<byte[]> parts = new ArrayList<>();
-                try (DataInputStream in = new DataInputStream(Files.newInputStream(file.path()))) {
-                    for (long left = Files.size(file.path()); left > 0; left -= partBytes) {
-                        byte[] part = new byte[(int) Math.min(left, partBytes)];
-                        in.readFully(part);
-                        parts.add(part);
-                    }
-                }
-                return parts;
+                long bytes = Files.size(file.path());
+                return new Built(FileChannel.open(file.path()), bytes);
             });
         }
 

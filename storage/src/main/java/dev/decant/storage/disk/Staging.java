@@ -1,11 +1,13 @@
 package dev.decant.storage.disk;
 
 import dev.decant.os.GentleWrites;
+import dev.decant.os.PageCache;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.Disk.Column;
-import dev.decant.store.port.FileImages;
+import dev.decant.store.port.Image;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,17 +80,34 @@ final class Staging {
     }
 
     /** @param check refuses the file by throwing */
-    Disk.StagedFile stage(List<byte[]> image, Consumer<Path> check) {
-        long bytes = FileImages.bytesOf(image);
-        requireRoomFor(bytes);
-        Staged staged = new Staged(this, newName(), bytes);
-        database.run(rocks -> GentleWrites.create(staged.file, image));
+    Disk.StagedFile stage(Image image, Consumer<Path> check) {
+        requireRoomFor(image.bytes());
+        Staged staged = new Staged(this, newName(), image.bytes());
         try {
+            if (write(image, staged.file) != ImageParts.checksumOnDisk(staged.file)) {
+                throw new Unavailable("its disk has not kept a file of a copy as it was written");
+            }
             check.accept(staged.file);
-            return staged;
+        } catch (IOException e) {
+            staged.discard();
+            throw new Unavailable("a file of a copy cannot be read back: " + e.getMessage(), e);
         } catch (Unavailable refusal) {
             staged.discard();
             throw refusal;
+        }
+        // With memory to spare, clients find the new copy in it. Else it would push out the rows that they read now.
+        if (!PageCache.hasRoom()) {
+            GentleWrites.uncache(staged.file);
+        }
+        return staged;
+    }
+
+    /** Gives the checksum. The database is not in use while a part is fetched, or its closing would wait for a silent builder. */
+    private int write(Image image, Path file) throws IOException {
+        try (GentleWrites out = database.use(rocks -> new GentleWrites(file))) {
+            int checksum = ImageParts.forEach(image, part -> database.run(rocks -> out.add(part)));
+            database.run(rocks -> out.sync());
+            return checksum;
         }
     }
 

@@ -11,6 +11,7 @@ import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.Disks;
+import dev.decant.store.port.Image;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -167,8 +168,9 @@ abstract class DiskContract {
     void anImageIsIngestedOrTakenApartButNotOutsideItsBounds() {
         Disk disk = open();
         List<Disk.Entry> entries = Rows.entries("b", 300);
-        List<byte[]> image = offLoop(() -> Rows.image(disk, entries, 10_000));
-        assertThat(image).hasSizeGreaterThan(1).allMatch(it -> it.length <= 10_000);
+        List<byte[]> parts = offLoop(() -> Rows.image(disk, entries, 10_000));
+        assertThat(parts).hasSizeGreaterThan(1).allMatch(it -> it.length <= 10_000);
+        Image image = Image.of(parts);
         assertThat(Rows.of(offLoop(() -> disk.images().entriesOf(image)))).isEqualTo(Rows.of(entries));
         assertThatThrownBy(() ->
                         offLoop(() -> disk.images().stage(image, entries.get(1).key(), Rows.LAST)))

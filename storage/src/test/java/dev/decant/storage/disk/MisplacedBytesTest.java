@@ -14,6 +14,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.DiskFailure;
+import dev.decant.store.port.Image;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -218,8 +219,8 @@ class MisplacedBytesTest {
             }
             case STAGED -> await(disk.ingest(List.of(disk.stage(entries))));
             case FROM_AN_IMAGE ->
-                await(disk.ingest(
-                        List.of(disk.images().stage(Rows.image(disk, entries, 1 << 20), Rows.FIRST, Rows.LAST))));
+                await(disk.ingest(List.of(
+                        disk.images().stage(Image.of(Rows.image(disk, entries, 1 << 20)), Rows.FIRST, Rows.LAST))));
         }
         return machine.files(".*\\.sst").stream()
                 .filter(it -> !before.contains(it))

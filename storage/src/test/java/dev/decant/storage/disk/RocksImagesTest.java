@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.Disk;
+import dev.decant.store.port.Image;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -42,7 +43,7 @@ class RocksImagesTest {
                 byte[] flipped = intact.clone();
                 flipped[at] ^= 4;
                 try {
-                    await(disk.ingest(List.of(disk.images().stage(List.of(flipped), Rows.FIRST, Rows.LAST))));
+                    await(disk.ingest(List.of(disk.images().stage(Image.of(List.of(flipped)), Rows.FIRST, Rows.LAST))));
                 } catch (Unavailable refusal) {
                     refused++;
                     continue;
@@ -55,7 +56,7 @@ class RocksImagesTest {
             }
 
             assertThat(refused).isGreaterThan(100);
-            await(disk.ingest(List.of(disk.images().stage(List.of(intact), Rows.FIRST, Rows.LAST))));
+            await(disk.ingest(List.of(disk.images().stage(Image.of(List.of(intact)), Rows.FIRST, Rows.LAST))));
             machine.restart(true);
             assertThat(Rows.in(machine.open())).isEqualTo(Rows.of(entries));
         } finally {

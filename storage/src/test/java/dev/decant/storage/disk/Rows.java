@@ -7,6 +7,7 @@ import dev.decant.store.port.Disk.Column;
 import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.FileImages;
+import dev.decant.store.port.Image;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -76,7 +77,9 @@ final class Rows {
     static List<byte[]> image(Disk disk, List<Disk.Entry> entries, int partBytes) {
         try (FileImages.Builder file = disk.images().builder(true)) {
             entries.forEach(it -> file.add(ByteBuffer.wrap(it.key()), ByteBuffer.wrap(it.value())));
-            return file.finish(partBytes);
+            try (Image image = file.finish()) {
+                return image.parts(partBytes);
+            }
         }
     }
 }

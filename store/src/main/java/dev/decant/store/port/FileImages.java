@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Files for {@link Disk.Column#ROWS} as bytes, so that one replica can build what several ingest. An <em>image</em> is such a file
- * in parts. Every call blocks, and so belongs inside {@link Workers}. A bad image is refused with {@code Unavailable}, and harms
+ * Files for {@link Disk.Column#ROWS} as bytes, so that one replica can build what several ingest. An {@link Image} is such a
+ * file. Every call blocks, and so belongs inside {@link Workers}. A bad image is refused with {@code Unavailable}, and harms
  * no disk.
  */
 public interface FileImages {
@@ -13,8 +13,8 @@ public interface FileImages {
         /** The keys ascend. It may move the buffers' positions, and keeps neither. */
         void add(ByteBuffer key, ByteBuffer value);
 
-        /** After at least one entry. */
-        List<byte[]> finish(int partBytes);
+        /** After at least one entry. The caller closes the image, which outlasts the builder. */
+        Image finish();
 
         @Override
         void close();
@@ -24,9 +24,9 @@ public interface FileImages {
     Builder builder(boolean cold);
 
     /** Like {@link Disk#stage}. It refuses an image with a key below {@code from}, or not below {@code to}. */
-    Disk.StagedFile stage(List<byte[]> image, byte[] from, byte[] to);
+    Disk.StagedFile stage(Image image, byte[] from, byte[] to);
 
-    List<Disk.Entry> entriesOf(List<byte[]> image);
+    List<Disk.Entry> entriesOf(Image image);
 
     static long bytesOf(List<byte[]> parts) {
         return parts.stream().mapToLong(it -> it.length).sum();

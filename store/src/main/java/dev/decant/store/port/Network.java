@@ -17,7 +17,9 @@ public interface Network {
         CLIENT(1),
         /** Following, and whatever else may wait long for its answer. Between sites it is compressed. */
         STREAM(2),
-        BULK(3);
+        BULK(3),
+        /** It carries no calls, but those of a {@link FileTransport}. */
+        FILES(4);
 
         private final int code;
 

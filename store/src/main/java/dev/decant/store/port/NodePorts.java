@@ -4,4 +4,5 @@ import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.ProtocolLoop;
 
 /** The world as one storage node meets it. */
-public record NodePorts(ProtocolLoop loop, Network network, Disks disks, Workers workers, EventListener events) {}
+public record NodePorts(
+        ProtocolLoop loop, Network network, FileTransport files, Disks disks, Workers workers, EventListener events) {}

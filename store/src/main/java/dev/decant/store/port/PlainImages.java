@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** For a disk whose files have no form of their own: an image just lists the entries. */
 record PlainImages(Disk disk) implements FileImages {
@@ -26,11 +25,8 @@ record PlainImages(Disk disk) implements FileImages {
             }
 
             @Override
-            public List<byte[]> finish(int partBytes) {
-                byte[] all = Tagged.encode(new Listing(entries));
-                return IntStream.iterate(0, at -> at < all.length, at -> at + partBytes)
-                        .mapToObj(at -> Arrays.copyOfRange(all, at, Math.min(all.length, at + partBytes)))
-                        .toList();
+            public Image finish() {
+                return Image.of(List.of(Tagged.encode(new Listing(entries))));
             }
 
             @Override
@@ -39,7 +35,7 @@ record PlainImages(Disk disk) implements FileImages {
     }
 
     @Override
-    public Disk.StagedFile stage(List<byte[]> image, byte[] from, byte[] to) {
+    public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
         List<Disk.Entry> entries = entriesOf(image);
         if (entries.stream()
                 .anyMatch(it ->
@@ -50,9 +46,9 @@ record PlainImages(Disk disk) implements FileImages {
     }
 
     @Override
-    public List<Disk.Entry> entriesOf(List<byte[]> image) {
-        ByteBuffer all = ByteBuffer.allocate((int) FileImages.bytesOf(image));
-        image.forEach(all::put);
+    public List<Disk.Entry> entriesOf(Image image) {
+        ByteBuffer all = ByteBuffer.allocate((int) image.bytes());
+        image.read(0, all);
         return Tagged.decode(Listing.class, all.flip()).entries.stream()
                 .map(it -> new Disk.Entry(it.key, it.value))
                 .toList();

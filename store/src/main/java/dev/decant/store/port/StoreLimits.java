@@ -51,6 +51,11 @@ public interface StoreLimits {
         return 4;
     }
 
+    /** What a node keeps beside its heap of files that wait to be fetched. Further ones go in calls, as between sites. */
+    default long offeredBytes() {
+        return 2L * piecesAtOnce() * pieceBytes();
+    }
+
     /** A node refuses pieces while this many bytes of them are arriving, or wait for its disk at one pace. */
     default long waitingPieceBytes() {
         return queuedBytes();

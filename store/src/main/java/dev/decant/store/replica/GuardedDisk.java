@@ -8,6 +8,7 @@ import dev.decant.store.port.DiskBatch;
 import dev.decant.store.port.DiskFailure;
 import dev.decant.store.port.DiskSnapshot;
 import dev.decant.store.port.FileImages;
+import dev.decant.store.port.Image;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -84,12 +85,12 @@ final class GuardedDisk {
             }
 
             @Override
-            public Disk.StagedFile stage(List<byte[]> image, byte[] from, byte[] to) {
+            public Disk.StagedFile stage(Image image, byte[] from, byte[] to) {
                 return blocking(() -> images.stage(image, from, to));
             }
 
             @Override
-            public List<Disk.Entry> entriesOf(List<byte[]> image) {
+            public List<Disk.Entry> entriesOf(Image image) {
                 return images.entriesOf(image);
             }
         };

@@ -7,6 +7,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.store.format.Shard;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.FileImages;
+import dev.decant.store.port.Image;
 import dev.decant.store.port.StoreLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,14 +20,18 @@ import java.util.function.Supplier;
  * Rows of a fill as files that are ready to be ingested. The source builds them once, for all of its receivers.
  *
  * @param span all of the rows lie in it
- * @param images one for each of {@link Layout#spans}, without parts if there is no such entry
+ * @param images one for each of {@link Layout#spans}, without bytes if there is no such entry
  */
-public record Parcel(KeySpan span, List<List<byte[]>> images) {
+public record Parcel(KeySpan span, List<Image> images) {
     private static final int ROWS = 0;
     private static final int CELLS = 1;
 
     public long bytes() {
-        return images.stream().mapToLong(FileImages::bytesOf).sum();
+        return images.stream().mapToLong(Image::bytes).sum();
+    }
+
+    public void close() {
+        images.forEach(Image::close);
     }
 
     /** It blocks. */
@@ -35,7 +40,7 @@ public record Parcel(KeySpan span, List<List<byte[]>> images) {
         List<Disk.StagedFile> files = new ArrayList<>();
         try {
             for (int i = 0; i < images.size(); i++) {
-                if (!images.get(i).isEmpty()) {
+                if (images.get(i).bytes() > 0) {
                     files.add(disk.stage(
                             images.get(i), bounds.get(i).from(), bounds.get(i).to()));
                 }
@@ -49,7 +54,7 @@ public record Parcel(KeySpan span, List<List<byte[]>> images) {
 
     /** It blocks. */
     List<Row> unpack(FileImages disk) {
-        Iterator<Disk.Entry> cells = images.get(CELLS).isEmpty()
+        Iterator<Disk.Entry> cells = images.get(CELLS).bytes() == 0
                 ? Collections.emptyIterator()
                 : disk.entriesOf(images.get(CELLS)).iterator();
         List<Row> rows = new ArrayList<>();
@@ -91,17 +96,23 @@ public record Parcel(KeySpan span, List<List<byte[]>> images) {
             file.add(ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value()));
         }
 
+        /** The caller closes it. */
         public Parcel finish(KeySpan span) {
-            List<List<byte[]>> images = new ArrayList<>();
-            images.add(rows.finish(limits.partBytes()));
-            beside.files().forEach(entries -> images.add(entries.isEmpty() ? List.of() : imageOf(entries)));
-            return new Parcel(span, images);
+            List<Image> images = new ArrayList<>();
+            try {
+                images.add(rows.finish());
+                beside.files().forEach(entries -> images.add(entries.isEmpty() ? Image.NONE : imageOf(entries)));
+                return new Parcel(span, images);
+            } catch (RuntimeException failure) {
+                images.forEach(Image::close);
+                throw failure;
+            }
         }
 
-        private List<byte[]> imageOf(List<Disk.Entry> entries) {
+        private Image imageOf(List<Disk.Entry> entries) {
             try (FileImages.Builder file = files.get()) {
                 entries.forEach(it -> add(file, it));
-                return file.finish(limits.partBytes());
+                return file.finish();
             }
         }
 

@@ -6,6 +6,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Holder;
 import dev.decant.store.quorum.PatientCalls;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ final class Courier {
     private final TransferCalls.Load load;
     private final List<byte[]> parts;
     private final BooleanSupplier wanted;
+    private final List<CompletableFuture<TransferCalls.Outcome>> trips = new ArrayList<>();
     private CompletableFuture<Void> lastTurn = Async.done();
 
     private final class Turn {
@@ -62,9 +64,20 @@ final class Courier {
         this.wanted = wanted;
     }
 
+    /** Done once no receiver that it has set out for needs the piece any more, also those that nobody waits for. */
+    CompletableFuture<Void> allEnded() {
+        return Async.forEach(trips, 1, Async::ended);
+    }
+
     CompletableFuture<TransferCalls.Outcome> bringTo(Holder holder) {
+        CompletableFuture<TransferCalls.Outcome> trip = inTurn(holder);
+        trips.add(trip);
+        return trip;
+    }
+
+    private CompletableFuture<TransferCalls.Outcome> inTurn(Holder holder) {
         Turn turn = new Turn();
-        if (parts.isEmpty()) {
+        if (load.ahead().isEmpty()) {
             return ship(holder, turn);
         }
         CompletableFuture<Void> before = lastTurn;

@@ -3,6 +3,7 @@ package dev.decant.store.transfer;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.store.port.FileImages;
+import dev.decant.store.port.FileTransport;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.transfer.TransferCalls.Manifest;
 import dev.decant.store.transfer.TransferCalls.Part;
@@ -16,11 +17,13 @@ import java.util.TreeMap;
 /** Keeps the parts of {@linkplain Shipment shipments} for all replicas of a node, until their loads come or their senders fall silent. */
 final class Dock {
     private final ProtocolLoop loop;
+    private final FileTransport files;
     private final StoreLimits limits;
     private final Map<Long, SortedMap<Integer, byte[]>> shipments = new HashMap<>();
     private long bytes;
 
-    Dock(ProtocolLoop loop, StoreLimits limits) {
+    Dock(ProtocolLoop loop, FileTransport files, StoreLimits limits) {
+        this.files = files;
         this.loop = loop;
         this.limits = limits;
     }
@@ -56,7 +59,7 @@ final class Dock {
         if (parts.size() != manifest.parts()) {
             throw new Unavailable("it has started anew, or waited too long for a piece");
         }
-        return Shipment.of(manifest, parts);
+        return Shipment.of(manifest, parts, files);
     }
 
     private List<byte[]> remove(long id) {

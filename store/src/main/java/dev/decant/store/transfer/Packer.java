@@ -89,15 +89,18 @@ final class Packer implements AutoCloseable {
     void endStretch(Key cut) {
         if (builder != null) {
             parcels.add(builder.finish(new KeySpan(from, cut)));
-            close();
+            closeBuilder();
         }
         firstUnlogged = unlogged.size();
         firstLogged = logged.size();
         bytes = 0;
     }
 
-    List<Parcel> parcels() {
-        return parcels;
+    /** The caller closes its parcels. */
+    Shipment takeShipment() {
+        Shipment shipment = new Shipment(List.copyOf(parcels), pages());
+        parcels.clear();
+        return shipment;
     }
 
     List<Row> logged() {
@@ -105,7 +108,7 @@ final class Packer implements AutoCloseable {
     }
 
     /** The loose rows that are not logged, {@linkplain TransferCalls.Packed packed}. */
-    List<byte[]> pages() {
+    private List<byte[]> pages() {
         List<byte[]> pages = new ArrayList<>();
         for (int next = 0; next < unlogged.size(); ) {
             int first = next;
@@ -119,6 +122,11 @@ final class Packer implements AutoCloseable {
 
     @Override
     public void close() {
+        closeBuilder();
+        parcels.forEach(Parcel::close);
+    }
+
+    private void closeBuilder() {
         if (builder != null) {
             builder.close();
             builder = null;

@@ -100,7 +100,7 @@ final class PieceReceiver {
         if (requireUnsealed(load.shard()).state() == ShardState.FILLED) {
             return CompletableFuture.completedFuture(Outcome.DONE);
         }
-        long bytes = FileImages.bytesOf(shipment.parts())
+        long bytes = shipment.bytes()
                 + load.logged().stream().mapToLong(Pages::weightOf).sum();
         requireRoom(bytes);
         Optional<WorkPriority> pace = load.pace().map(it -> it.forBytes(bytes));

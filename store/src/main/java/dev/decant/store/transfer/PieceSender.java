@@ -1,6 +1,7 @@
 package dev.decant.store.transfer;
 
 import dev.decant.protocol.Safeguard;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.KeySpan;
@@ -45,14 +46,17 @@ final class PieceSender {
 
     private record Digests(Verify request, Extent extent) {}
 
-    private record Piece(Load request, List<byte[]> parts, Extent extent) {}
+    /** @param cut its shipment, unless its files are still to be put on the shelf */
+    private record Piece(Load request, Shipment shipment, Optional<Shipment.Sent> cut, Extent extent) {}
 
     private record Extent(KeySpan span, Outcome size) {}
 
     private final Workbench bench;
     private final Deliveries deliveries;
+    private final Shelf shelf;
 
-    PieceSender(Workbench bench, Deliveries deliveries) {
+    PieceSender(Workbench bench, Deliveries deliveries, Shelf shelf) {
+        this.shelf = shelf;
         this.bench = bench;
         this.deliveries = deliveries;
     }
@@ -95,21 +99,40 @@ final class PieceSender {
         return deliveries.withRoom(pace, () -> {
             Errands.requireWanted(wanted);
             long id = bench.ports().loop().random().nextLong();
+            boolean isFetched = canFetch(send.to());
             return bench.quorums()
                     .groups()
                     .group(send.to().shard().group())
                     .thenCompose(group -> takenKeys(send.to(), rest)
                             .thenCompose(taken -> bench.read(pace, snapshot -> {
                                 try (Packer packer = packerFor(send.to().shard(), group.cold(), taken)) {
-                                    return pack(snapshot, send, rest, packer, id);
+                                    return pack(snapshot, send, rest, packer, id, isFetched);
                                 }
                             })))
-                    .thenCompose(piece -> deliveries
-                            .deliver(
-                                    send.to(),
-                                    new Courier(bench, deliveries, piece.request, piece.parts, wanted)::bringTo)
-                            .thenApply(delivered -> piece.extent));
+                    .thenCompose(piece -> deliver(send.to(), piece, id, wanted).thenApply(delivered -> piece.extent));
         });
+    }
+
+    /** A fetch blocks a worker for each round trip, and those between sites may take minutes. */
+    private boolean canFetch(TransferCalls.Receivers to) {
+        return bench.quorums().level().hasReached(FormatLevel.V5)
+                && to.holders().stream().allMatch(it -> it.site().equals(bench.site()))
+                && shelf.hasRoom();
+    }
+
+    private CompletableFuture<Void> deliver(TransferCalls.Receivers to, Piece piece, long id, BooleanSupplier wanted) {
+        Shipment.Sent sent = piece.cut.orElseGet(() ->
+                piece.shipment.onShelf(id, shelf, bench.run().self().node().address()));
+        boolean isSmall = piece.shipment.isSmall();
+        Load load = isSmall ? piece.request : piece.request.after(sent.manifest());
+        Courier courier = new Courier(bench, deliveries, load, isSmall ? List.of() : sent.parts(), wanted);
+        CompletableFuture<Void> delivered = deliveries.deliver(to, courier::bringTo);
+        Async.whenEnded(
+                courier.allEnded(),
+                (ended, failure) -> sent.manifest().parcels().stream()
+                        .flatMap(it -> it.tickets().stream())
+                        .forEach(shelf::withdraw));
+        return delivered;
     }
 
     private long likelyBytes(Send send, KeySpan rest) {
@@ -144,7 +167,7 @@ final class PieceSender {
                 taken);
     }
 
-    private Piece pack(ReplicaSnapshot snapshot, Send send, KeySpan rest, Packer packer, long id) {
+    private Piece pack(ReplicaSnapshot snapshot, Send send, KeySpan rest, Packer packer, long id, boolean isFetched) {
         Baseline baseline = send.baseline().orElseThrow();
         Predicate<Glance> isNew = baseline.logsAll()
                 ? row -> true
@@ -164,19 +187,29 @@ final class PieceSender {
                 row -> packer.add(row, (!mayHideNew && isNew.test(row)) || settled.mayDifferBySite(row)));
         packer.endStretch(extent.span.to());
 
-        Shipment shipment = new Shipment(packer.parcels(), packer.pages());
-        boolean isSmall = shipment.parcels().isEmpty() && shipment.pages().size() <= 1;
+        Lineage origin =
+                lineageAt(baseline.vector(), snapshot, send).within(send.from().range());
+        Optional<Provenance> provenance = provenanceFor(send, snapshot.shard(send.from()));
+        Shipment shipment = packer.takeShipment();
         Load load = new Load(
                 send.to().shard(),
                 send.to().run(),
-                isSmall && !shipment.pages().isEmpty() ? shipment.pages().get(0) : new byte[0],
+                shipment.isSmall() && !shipment.pages().isEmpty()
+                        ? shipment.pages().get(0)
+                        : new byte[0],
                 packer.logged(),
                 send.pace(),
                 extent.span.hashes(),
-                lineageAt(baseline.vector(), snapshot, send).within(send.from().range()),
-                isSmall ? Optional.empty() : Optional.of(shipment.manifest(id)),
-                provenanceFor(send, snapshot.shard(send.from())));
-        return new Piece(load, isSmall ? List.of() : shipment.parts(), extent);
+                origin,
+                Optional.empty(),
+                provenance);
+        return new Piece(
+                load,
+                shipment,
+                isFetched
+                        ? Optional.empty()
+                        : Optional.of(shipment.inParts(id, bench.limits().partBytes())),
+                extent);
     }
 
     private static Optional<Provenance> provenanceFor(Send send, ShardRecord from) {

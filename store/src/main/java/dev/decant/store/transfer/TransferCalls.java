@@ -207,7 +207,11 @@ public final class TransferCalls {
             @Tag(6) HashRange range,
             @Tag(7) Lineage origin,
             @Tag(8) Optional<Manifest> ahead,
-            @Tag(75) Optional<Provenance> provenance) {}
+            @Tag(75) Optional<Provenance> provenance) {
+        Load after(Manifest manifest) {
+            return new Load(shard, run, unlogged, logged, pace, range, origin, Optional.of(manifest), provenance);
+        }
+    }
 
     /** Of a {@link Shipment}. */
     public record Part(
@@ -216,15 +220,31 @@ public final class TransferCalls {
             @Tag(3) byte[] bytes,
             @Tag(80) long slackMillis) {}
 
-    /** The parcels' parts come first, and each of the rest is {@link Packed}. */
+    /**
+     * The parcels' parts come first, and each of the rest is {@link Packed}.
+     *
+     * @param builder the address at which the parcels' tickets are good
+     */
     public record Manifest(
             @Tag(1) long shipment,
             @Tag(2) int parts,
-            @Tag(3) List<Label> parcels) {}
+            @Tag(3) List<Label> parcels,
+            @Tag(4) String builder) {}
 
-    /** @param parts how many each of a parcel's images has */
+    /**
+     * @param parts how many each of a parcel's images has
+     * @param tickets one for each image in place of those, from format level 5
+     */
     public record Label(
-            @Tag(1) Key from, @Tag(2) Key to, @Tag(3) List<Integer> parts) {}
+            @Tag(1) Key from,
+            @Tag(2) Key to,
+            @Tag(3) List<Integer> parts,
+            @Tag(4) List<Ticket> tickets) {}
+
+    /** An image that its builder offers to be fetched. */
+    public record Ticket(@Tag(1) long id, @Tag(2) long bytes) {
+        static final Ticket NONE = new Ticket(0, 0);
+    }
 
     public record AskTaken(
             @Tag(1) Shard shard, @Tag(2) Key from, @Tag(3) Key to) {}

@@ -46,6 +46,7 @@ public final class Transfers implements ShardCopier {
     private final MarkReader marks;
     private final Deliveries deliveries;
     private final Dock dock;
+    private final Shelf shelf;
     private final Map<ReplicaId, LocalReplica> runs = new TreeMap<>();
     private final Map<ReplicaId, Leftover> leftovers = new TreeMap<>();
 
@@ -55,7 +56,8 @@ public final class Transfers implements ShardCopier {
         this.limits = limits;
         this.quorums = quorums;
         this.marks = new MarkReader(quorums, limits);
-        this.dock = new Dock(ports.loop(), limits);
+        this.dock = new Dock(ports.loop(), ports.files(), limits);
+        this.shelf = new Shelf(ports.loop(), ports.files(), limits);
         this.deliveries = new Deliveries(ports.loop(), limits);
     }
 
@@ -78,7 +80,7 @@ public final class Transfers implements ShardCopier {
     public void serve(LocalReplica run) {
         runs.put(run.self().id(), run);
         Workbench bench = benchOf(run);
-        PieceSender sender = new PieceSender(bench, deliveries);
+        PieceSender sender = new PieceSender(bench, deliveries, shelf);
         PieceReceiver receiver = new PieceReceiver(bench, dock);
         Salvage salvage = new Salvage(bench);
         Carrier carrier = new Carrier(bench, receiver, salvage);

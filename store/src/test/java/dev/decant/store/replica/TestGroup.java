@@ -264,7 +264,7 @@ final class TestGroup implements GroupViews {
             Network network = network(process, () -> isSilent);
             replica = new Replica(new ReplicaContext(
                     self,
-                    new NodePorts(process, network, disk, disk, TestGroup.this::record),
+                    new NodePorts(process, network, null, disk, disk, TestGroup.this::record),
                     limits,
                     room.get(),
                     new Quorums(
