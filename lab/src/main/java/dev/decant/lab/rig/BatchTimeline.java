@@ -67,6 +67,10 @@ record BatchTimeline(
     }
 
     double secondsToPromote() {
-        return secondsNotHeld((double) began, promoted);
+        return secondsUntil(promoted);
+    }
+
+    double secondsUntil(double moment) {
+        return secondsNotHeld((double) began, moment);
     }
 }

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "rig",
         description = "Count how fast batches move under traffic, on machines of your own. See lab/RIG.md.",
-        subcommands = {RigCpuCommand.class, RigRunCommand.class, RigReportCommand.class})
+        subcommands = {RigCpuCommand.class, RigRunCommand.class, RigReportCommand.class, RigTimeCommand.class})
 public final class RigCommand {}
