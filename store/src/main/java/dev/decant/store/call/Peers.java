@@ -66,7 +66,7 @@ public final class Peers {
                 call,
                 request,
                 timeout,
-                (head, body) -> new Answer<>(to, head.voice().orElseThrow(), body));
+                (head, body) -> new Answer<>(to, head.voice().orElseThrow(), body, head.isBusy()));
     }
 
     public <Q extends Record, A extends Record> CompletableFuture<A> call(

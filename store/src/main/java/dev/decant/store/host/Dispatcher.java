@@ -32,6 +32,7 @@ record Dispatcher(
         CharterSource charters,
         Duration lease,
         ClockWatch clock,
+        MoveActivity activity,
         Handlers own,
         Function<ReplicaId, LocalReplica> replicas,
         EventListener events)
@@ -58,6 +59,7 @@ record Dispatcher(
         requireMember(head);
         LocalReplica run = replicas.apply(head.replica().get());
         Handlers.Bound<?, ?> bound = run.handlers().find(head.code());
+        activity.note(bound.call());
         boolean mustVote = bound.call().callee() == Call.Callee.VOTER;
         Voice before = voiceOf(run, mustVote);
         return bound.handle(head.site(), in).thenApply(body -> {
@@ -74,7 +76,8 @@ record Dispatcher(
                             Optional.of(before.unsure() ? voice.asUnsure() : voice),
                             Group.hasLines(run.self().id().group()) ? lease.toMillis() : 0,
                             0,
-                            charters.floorFor(head.site())),
+                            charters.floorFor(head.site()),
+                            activity.isBusy()),
                     body);
         });
     }

@@ -97,8 +97,15 @@ public final class StoreNode implements Network.Service {
         Handlers own = new Handlers();
         ClockWatch clock = new ClockWatch(
                 limits, ports.loop().wallMicros(), () -> replicas().forEach(LocalReplica::doubt));
-        this.dispatcher =
-                new Dispatcher(self, store.charters(), access.lease(), clock, own, this::find, ports.events());
+        this.dispatcher = new Dispatcher(
+                self,
+                store.charters(),
+                access.lease(),
+                clock,
+                new MoveActivity(ports.loop()::nanos),
+                own,
+                this::find,
+                ports.events());
         own.on(
                 NodeCalls.GREET,
                 (site, nothing) -> CompletableFuture.completedFuture(new NodeCalls.Greeting(
