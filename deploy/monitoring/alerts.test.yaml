@@ -45,11 +45,11 @@ tests:
     input_series:
       - {series: 'decant_site_report_age_seconds{site="a", of="a"}', values: 2+0x20}
       - {series: 'decant_site_report_age_seconds{site="a", of="b"}', values: 0+60x20}
-      - {series: 'decant_node_disk_used_bytes{site="a", ring="hot", node="n1"}', values: 80+0x20}
+      - {series: 'decant_node_disk_size_bytes{site="a", ring="hot", node="n1"}', values: 100+0x20}
       - {series: 'decant_node_disk_free_bytes{site="a", ring="hot", node="n1"}', values: 20+0x20}
-      - {series: 'decant_node_disk_used_bytes{site="a", ring="hot", node="n2"}', values: 95+0x20}
+      - {series: 'decant_node_disk_size_bytes{site="a", ring="hot", node="n2"}', values: 100+0x20}
       - {series: 'decant_node_disk_free_bytes{site="a", ring="hot", node="n2"}', values: 5+0x20}
-      - {series: 'decant_node_disk_used_bytes{site="a", ring="hot", node="n3"}', values: 10+0x20}
+      - {series: 'decant_node_disk_size_bytes{site="a", ring="hot", node="n3"}', values: 1000+0x20}
       - {series: 'decant_node_disk_free_bytes{site="a", ring="hot", node="n3"}', values: 990+0x20}
     promql_expr_test:
       - expr: count by (alertname, of, node) (ALERTS{alertstate="firing"})
@@ -194,13 +194,13 @@ tests:
       - {series: 'decant_batch_ops_total{site="a", status="503"}', values: 0+110x40}
       - {series: 'decant_batch_ops_total{site="b", status="200"}', values: 0+99910x40}
       - {series: 'decant_batch_ops_total{site="b", status="503"}', values: 0+90x40}
-      - {series: 'decant_node_disk_used_bytes{site="b", node="at-75"}', values: 75+0x40}
+      - {series: 'decant_node_disk_size_bytes{site="b", node="at-75"}', values: 100+0x40}
       - {series: 'decant_node_disk_free_bytes{site="b", node="at-75"}', values: 25+0x40}
-      - {series: 'decant_node_disk_used_bytes{site="a", node="at-76"}', values: 76+0x40}
+      - {series: 'decant_node_disk_size_bytes{site="a", node="at-76"}', values: 100+0x40}
       - {series: 'decant_node_disk_free_bytes{site="a", node="at-76"}', values: 24+0x40}
-      - {series: 'decant_node_disk_used_bytes{site="a", node="at-90"}', values: 90+0x40}
+      - {series: 'decant_node_disk_size_bytes{site="a", node="at-90"}', values: 100+0x40}
       - {series: 'decant_node_disk_free_bytes{site="a", node="at-90"}', values: 10+0x40}
-      - {series: 'decant_node_disk_used_bytes{site="a", node="at-91"}', values: 91+0x40}
+      - {series: 'decant_node_disk_size_bytes{site="a", node="at-91"}', values: 100+0x40}
       - {series: 'decant_node_disk_free_bytes{site="a", node="at-91"}', values: 9+0x40}
       - {series: 'decant_node_up{site="a", node="n"}', values: 0+0x40}
       - {series: 'decant_node_catching_up{site="a", node="n"}', values: 0+0x40}

@@ -47,7 +47,7 @@ groups:
 
       - alert: DecantDiskFilling
         expr: |
-          max by (site, ring, node) (decant_node_disk_used_bytes / (decant_node_disk_used_bytes + decant_node_disk_free_bytes)) > 0.75
+          max by (site, ring, node) ((decant_node_disk_size_bytes - decant_node_disk_free_bytes) / decant_node_disk_size_bytes) > 0.75
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -55,11 +55,11 @@ groups:
 
       - alert: DecantDiskNearlyFull
         expr: |
-          max by (site, ring, node) (decant_node_disk_used_bytes / (decant_node_disk_used_bytes + decant_node_disk_free_bytes)) > 0.9
+          max by (site, ring, node) ((decant_node_disk_size_bytes - decant_node_disk_free_bytes) / decant_node_disk_size_bytes) > 0.9
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Storage node {{ $labels.node }} is over 90% full, and will soon refuse writes."
+          summary: "Storage node {{ $labels.node }} is over 90% full, and refuses writes from 97%. Its replicas are moving, if another disk has room for them."
 
       - alert: DecantNoRoomToRebuild
         expr: min by (site, ring) (decant_ring_replicas_without_room) > 0

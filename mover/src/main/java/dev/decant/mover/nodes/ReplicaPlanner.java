@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Decides which of a site's replicas change machines. Only those do that are on a node which is leaving, that share a rack without
- * need, or that an arriving node takes as its share. So a ring at rest copies nothing, however its tables grow.
+ * Decides which of a site's replicas change machines. Only those do that are on a node which is leaving or nearly full, that share a
+ * rack without need, or that an arriving node takes as its share. So a ring at rest copies nothing while its disks have room.
  *
  * <p>Each placement is spread by itself, in proportion to the sizes of the disks. A planner counts what it has proposed as done, so
  * it answers one question.
@@ -50,6 +50,7 @@ final class ReplicaPlanner {
     private final Map<String, PlannedNode> nodes = new TreeMap<>();
     private final List<Seat> seats = new ArrayList<>();
     private final Map<String, Set<String>> racks = new HashMap<>();
+    private final Set<String> ringsWithRoom;
     private final List<Succession> proposed = new ArrayList<>();
 
     /** @param dead the nodes that have been down for so long that they are replaced unasked */
@@ -70,7 +71,15 @@ final class ReplicaPlanner {
                             LEAST_WEIGHT,
                             means.getOrDefault(group.placement(), 0.0).longValue() / WEIGHT_OF_EMPTY_PARTS);
             group.latest.forEach(it -> seat(group, it));
+            group.group.holders().stream()
+                    .filter(it -> !group.latest.contains(it) && survey.hasFolder(it))
+                    .forEach(it -> Optional.ofNullable(nodes.get(it.node().name()))
+                            .ifPresent(node -> node.expectToLose(group.bytes)));
         }
+        ringsWithRoom = nodes.values().stream()
+                .filter(it -> it.takes && it.staysRoomy(0))
+                .map(it -> it.ref.ring())
+                .collect(Collectors.toSet());
     }
 
     private void seat(PlannedGroup group, Holder holder) {
@@ -105,6 +114,7 @@ final class ReplicaPlanner {
                 .filter(it -> !survey.votes(it.holder()))
                 .limit(MOST_IN_A_ROUND)
                 .forEach(this::rebuild);
+        relieveFullNodes();
         leaving.stream()
                 .filter(it -> it.node().stage.isLeaving()
                         && !needed.contains(it.node())
@@ -136,10 +146,50 @@ final class ReplicaPlanner {
                     && seat.node().isLeaving()
                     && survey.waitsOnlyForRoom(group, seat.number)
                     && !survey.othersVote(group, seat.number)
-                    && proposed.stream().noneMatch(it -> it.from().id().group() == group.id())) {
+                    && !isProposed(group)) {
                 rebuild(seat);
             }
         }
+    }
+
+    /**
+     * The largest replicas that fit elsewhere go first, until the node is no longer nearly full. One that fits nowhere stays, and votes.
+     * One that refuses rows is as good as lost, so it may go to any rack.
+     */
+    private void relieveFullNodes() {
+        List<Seat> crowded = seats.stream()
+                .filter(it -> it.node().needsRelief() && ringsWithRoom.contains(it.group.ring()) && it.group.canMove())
+                .sorted(Comparator.<Seat>comparingLong(it -> it.group.bytes).reversed())
+                .toList();
+        for (Seat seat : crowded) {
+            if (proposed.size() < MOST_IN_A_ROUND && seat.node().needsRelief() && mayBeRelieved(seat)) {
+                placeFor(
+                                seat,
+                                survey.isFull(seat.holder()),
+                                it -> it.staysRoomy(seat.group.bytes) && seat.group.isOpenTo(seat.number, it))
+                        .ifPresent(to -> proposeUnlessBusy(seat, to));
+            }
+        }
+    }
+
+    /** A replica that does not vote and has room is left to catch up first. */
+    private boolean mayBeRelieved(Seat seat) {
+        Group group = seat.group.group;
+        return seat.group.isAtRest()
+                || (survey.isFull(seat.holder())
+                        && !survey.votes(seat.holder())
+                        && (survey.othersVote(group, seat.number) || survey.waitsOnlyForRoom(group, seat.number))
+                        && !isProposed(group));
+    }
+
+    private boolean isProposed(Group group) {
+        return proposed.stream().anyMatch(it -> it.from().id().group() == group.id());
+    }
+
+    /** A replica that is not lost anyway goes to no node that would have to pass it on. Where all disks are as full, none would. */
+    private boolean hasRoom(PlannedNode node, PlannedGroup group, boolean isUrgent) {
+        return node.hasRoom(group.bytes, isUrgent)
+                && (isUrgent || !node.wouldNeedRelief(group.bytes) || !ringsWithRoom.contains(group.ring()));
     }
 
     /** If too few nodes would stay for all of a ring's drains to end, some wait, so that the others can. */
@@ -286,7 +336,7 @@ final class ReplicaPlanner {
         List<PlannedNode> open = nodes.values().stream()
                 .filter(it -> it.takes
                         && it.ref.ring().equals(group.ring())
-                        && it.hasRoom(group.bytes, isUrgent)
+                        && hasRoom(it, group, isUrgent)
                         && isFree.test(it))
                 .toList();
         int fewestMates = hasEnoughRacks(seat) && !isUrgent
@@ -295,9 +345,11 @@ final class ReplicaPlanner {
                         .mapToInt(it -> group.rackMates(seat.number, it))
                         .min()
                         .orElse(0);
-        List<PlannedNode> apart = open.stream()
+        Map<Boolean, List<PlannedNode>> byNeed = open.stream()
                 .filter(it -> group.rackMates(seat.number, it) == fewestMates)
-                .toList();
+                .collect(Collectors.partitioningBy(it -> it.wouldNeedRelief(group.bytes)));
+        List<PlannedNode> apart =
+                requireNonNull(byNeed.get(requireNonNull(byNeed.get(false)).isEmpty()));
         double aboutLeast = apart.stream()
                 .mapToDouble(it -> it.fill(group.placement(), 1.5 * group.weight))
                 .min()
@@ -325,8 +377,7 @@ final class ReplicaPlanner {
                         && it.group.ring().equals(to.ref.ring()))
                 .filter(it -> !it.node().isLeaving()
                         && it.group.rackMates(it.number, to) <= it.group.rackMates(it.number, it.node()))
-                .filter(it ->
-                        isWorthwhile(it, to) && to.hasRoom(it.group.bytes, false) && it.group.isOpenTo(it.number, to))
+                .filter(it -> isWorthwhile(it, to) && hasRoom(to, it.group, false) && it.group.isOpenTo(it.number, to))
                 .max(Comparator.<Seat, Boolean>comparing(it -> evensPlacement(it, to))
                         .thenComparingDouble(it -> gain(it, to)));
     }
@@ -368,6 +419,7 @@ final class ReplicaPlanner {
         PlannedGroup group = seat.group;
         proposed.add(new Succession(seat.holder(), to.ref, group.bytes, isByWord));
         seat.node().add(group.placement(), -group.weight);
+        seat.node().expectToLose(group.bytes);
         to.add(group.placement(), group.weight);
         to.expect(group.bytes);
         group.nodes.set(seat.number, to);

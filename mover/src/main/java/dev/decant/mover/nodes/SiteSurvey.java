@@ -47,6 +47,13 @@ public record SiteSurvey(
                 .isPresent();
     }
 
+    /** Whether its node says that it takes room there, if only as a replica that has been replaced. */
+    boolean hasFolder(Holder holder) {
+        return reportOf(holder.node())
+                .filter(it -> it.of(holder.id()).isPresent() || it.replaced().contains(holder.id()))
+                .isPresent();
+    }
+
     /** It answers, and is still listed as not heard from. */
     boolean hasJustArrived(NodeRef node) {
         return stageOf(node) == Standing.Stage.EXPECTED

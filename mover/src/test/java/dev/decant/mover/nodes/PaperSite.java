@@ -33,6 +33,7 @@ final class PaperSite {
     private final Map<String, Standing> standings = new HashMap<>();
     private final Map<Long, Group> groups = new TreeMap<>();
     private final Map<Long, Long> bytes = new HashMap<>();
+    private final Map<NodeRef, Long> others = new HashMap<>();
     private final Set<NodeRef> full = new HashSet<>();
     private final Set<NodeRef> silent = new HashSet<>();
     private final Map<NodeRef, List<Integer>> unmet = new HashMap<>();
@@ -85,6 +86,11 @@ final class PaperSite {
                 List.of(group.latestIn(SITE).get(seat).successorOn(to, 0).admit())));
     }
 
+    /** Other programs' files take so much of its disk. */
+    void clutter(NodeRef node, long size) {
+        others.put(node, size);
+    }
+
     void fill(NodeRef node) {
         full.add(node);
     }
@@ -122,7 +128,20 @@ final class PaperSite {
             if (!silent.contains(node)) {
                 reports.put(
                         node.name(),
-                        new NodeCalls.Report(node, "", own, used, disk - used, 0, 0, 0, List.of(), false, false, ""));
+                        new NodeCalls.Report(
+                                node,
+                                "",
+                                own,
+                                used,
+                                disk - used - others.getOrDefault(node, 0L),
+                                0,
+                                0,
+                                0,
+                                List.of(),
+                                false,
+                                false,
+                                "",
+                                disk));
             }
         });
         return new SiteSurvey(

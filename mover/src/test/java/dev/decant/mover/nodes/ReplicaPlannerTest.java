@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -299,6 +300,92 @@ class ReplicaPlannerTest {
         site.settle(dead.name());
 
         assertThat(withNowhereToGo > 0).isEqualTo(!site.survey().groupsOn(dead).isEmpty());
+    }
+
+    @Test
+    void aNodeIsRelievedFromNinetyPercentAndNoFurtherThanThat() {
+        PaperSite site = ringOfTwelve(64);
+        NodeRef node = site.nodes().get(0);
+        site.clutter(node, 25 * TB);
+        assertThat(site.settle()).isEmpty();
+
+        site.clutter(node, 35 * TB);
+
+        assertThat(site.settle()).extracting(it -> it.from().node()).containsExactly(node, node);
+        assertThat(site.isOnThreeRacks()).isTrue();
+    }
+
+    @Test
+    void aReplicaThatIsLeavingCountsAsGone() {
+        PaperSite site = ringOfTwelve(64);
+        site.clutter(site.nodes().get(0), 27 * TB);
+        Succession first = new ReplicaPlanner(site.survey(), Set.of()).next().get(0);
+
+        SiteSurvey meanwhile = site.survey().withHolders(List.of(first.from().successorOn(first.to(), 0)));
+
+        assertThat(new ReplicaPlanner(meanwhile, Set.of()).next()).isEmpty();
+    }
+
+    @Test
+    void noReplicaGoesToADiskThatItWouldTakePastEightyFivePercent() {
+        PaperSite site = ringOfTwelve(76);
+        site.clutter(site.nodes().get(0), 20 * TB);
+
+        assertThat(site.settle()).isEmpty();
+    }
+
+    @Test
+    void nodesOnOneFullDiskRelieveNobodyAndStillGrowAndDrain() {
+        PaperSite site = new PaperSite();
+        site.addNodes(3, 3, 100 * TB, SETTLED);
+        IntStream.range(0, 4).forEach(it -> site.addGroup("hot", TB / 100));
+        List<NodeRef> added = site.addNodes(3, 3, 100 * TB, ARRIVING);
+        site.nodes().forEach(it -> site.clutter(it, 95 * TB));
+
+        assertThat(site.settle()).hasSize(6);
+        assertThat(site.settle()).isEmpty();
+
+        site.set(added.get(0), DRAINING);
+        assertThat(site.settle()).hasSize(2);
+    }
+
+    /** {@link PaperSite#settle} fails if replicas go round in circles. */
+    @Test
+    void reliefEndsOnAnyRingAndFillsNoOtherDisk() {
+        int relieved = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            PaperSite site = ringOfTwelve(20 + random.nextInt(50));
+            site.addNodes(random.nextInt(3), 3, 100 * TB, ARRIVING);
+            for (NodeRef node : site.nodes()) {
+                long free = site.survey().reports().get(node.name()).freeBytes();
+                site.clutter(node, random.nextBoolean() ? free - random.nextLong(15 * TB) : 0);
+                if (site.survey().reports().get(node.name()).freeBytes() < 3 * TB) {
+                    site.fill(node);
+                }
+            }
+            Set<String> before = overfullIn(site);
+
+            site.settle();
+
+            assertThat(before).as("seed %d", seed).containsAll(overfullIn(site));
+            relieved += before.size() - overfullIn(site).size();
+        }
+        assertThat(relieved).isGreaterThan(400);
+    }
+
+    private static Set<String> overfullIn(PaperSite site) {
+        return site.survey().reports().values().stream()
+                .filter(it -> it.freeBytes() <= it.diskBytes() / 10)
+                .map(it -> it.node().name())
+                .collect(Collectors.toSet());
+    }
+
+    private static PaperSite ringOfTwelve(int percentFull) {
+        PaperSite site = new PaperSite();
+        site.addNodes(12, 3, 100 * TB, SETTLED);
+        site.addPlannedGroups(8, percentFull * TB);
+        return site;
     }
 
     private static PaperSite ring(int nodes, int racks, int groups) {

@@ -23,11 +23,9 @@ public record Seating(List<Seats> groups, boolean isMeasured) {
         /** Compaction needs room, and tables go on growing. */
         public static final double SPARE = 0.15;
 
-        private static final long MOST_RESERVED = 10L << 30;
-
-        /** A fill leaves a twentieth of a disk, or less of a large one, to clients' writes and to compaction. */
+        /** A fill leaves a twentieth of a disk. That is more than clients leave, so that a move never fills it for them. */
         public static long reservedOf(long capacity) {
-            return Math.min(MOST_RESERVED, capacity / 20);
+            return capacity / 20;
         }
 
         public long capacity() {

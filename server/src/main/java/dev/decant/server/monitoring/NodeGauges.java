@@ -41,6 +41,7 @@ public final class NodeGauges {
         addState("catching.up", "Whether the node runs, and answers no reads yet", NodeStatus.CATCHING_UP);
         addFigure("disk.used.bytes", "What the node's replicas take", Figures::usedBytes);
         addFigure("disk.free.bytes", "What is left on the node's disks", Figures::freeBytes);
+        addFigure("disk.size.bytes", "The node's whole disk, with what other programs have on it", Figures::diskBytes);
         addFigure("requests.per.second", "The reads and writes that it serves", Figures::requestsPerSecond);
         addFigure(
                 "pending.compactions",

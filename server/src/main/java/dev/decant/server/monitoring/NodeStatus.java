@@ -31,13 +31,19 @@ public record NodeStatus(
     public static final String DRAINED = "drained";
 
     /**
+     * @param diskBytes the whole disk, with what other programs have on it
      * @param requestsPerSecond the reads and writes that it serves as a replica
      * @param filesSetAside the damaged replicas' folders that wait for an operator
      */
     public record Figures(
-            long usedBytes, long freeBytes, long requestsPerSecond, long pendingCompactions, long filesSetAside) {
+            long usedBytes,
+            long freeBytes,
+            long diskBytes,
+            long requestsPerSecond,
+            long pendingCompactions,
+            long filesSetAside) {
 
-        public static final Figures UNKNOWN = new Figures(-1, -1, -1, -1, -1);
+        public static final Figures UNKNOWN = new Figures(-1, -1, -1, -1, -1, -1);
     }
 
     static NodeStatus of(NodeRef node, Standing.Stage stage, int replicas, NodeCalls.@Nullable Report report) {
@@ -46,6 +52,7 @@ public record NodeStatus(
                 : new Figures(
                         report.usedBytes(),
                         report.freeBytes(),
+                        Math.max(report.diskBytes(), report.usedBytes() + report.freeBytes()),
                         report.rowsPerSecond(),
                         report.compacting(),
                         report.setAside());

@@ -44,7 +44,8 @@ class NodeMonitorTest {
                                     List.of(),
                                     false,
                                     false,
-                                    ""));
+                                    "",
+                                    0));
                 }
             }
             groups.add(new Group(groups.size(), "", false, word.length(), holders));

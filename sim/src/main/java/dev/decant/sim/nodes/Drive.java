@@ -132,9 +132,17 @@ public final class Drive {
         folderBytes = size;
     }
 
+    /** A full disk then takes every write again, but its replicas go elsewhere if they can. One that has room is left as it is. */
+    public void makeALittleRoom() {
+        if (isFull) {
+            freeBytes = bytes / 12;
+        }
+        setFull(false);
+    }
+
     /** A crowded disk has room for clients, and none for fills. */
     public void setCrowded(boolean isCrowded) {
-        freeBytes = isCrowded ? bytes / 1000 : bytes;
+        freeBytes = isCrowded ? bytes / 25 : bytes;
     }
 
     /** Its replicas then refuse rows of tables, and none of their own writes fails. */

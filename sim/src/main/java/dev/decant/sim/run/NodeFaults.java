@@ -209,7 +209,7 @@ final class NodeFaults {
         for (SimulatedNode node : random.chance(0.5) ? List.of(anyNode()) : anyRing()) {
             store.trace().note(node, () -> "has a FULL DISK");
             node.drive().setFull(true);
-            nemesis.later(nemesis.aWhile(), () -> node.drive().setFull(false));
+            nemesis.later(nemesis.aWhile(), () -> node.drive().makeALittleRoom());
         }
     }
 

@@ -58,7 +58,8 @@ class ChoosingGroupsTest {
                 Limits.STANDARD,
                 "east",
                 "west");
-        store.node("west-hot1").drive().setCrowded(true);
+        // A fuller one would lose its replicas, and there would be nothing to avoid.
+        store.node("west-hot1").drive().resize(100L << 30, 11L << 30);
         store.world().runFor(Duration.ofSeconds(25));
         List<String> asked = new ArrayList<>();
         store.world()

@@ -175,6 +175,8 @@ public final class RocksDisks implements Disks, AutoCloseable {
         // It is renamed first, so that a kill leaves no part of a database in its place.
         return inTurn(replica, () -> {
                     Folders.deleteAll(moveInto(DELETED, replica));
+                    // A mover that saw the folder gone, and the disk as full as before, would move one more replica.
+                    room.measure();
                     return true;
                 })
                 .thenAccept(deleted -> {});

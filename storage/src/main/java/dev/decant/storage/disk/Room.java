@@ -18,6 +18,7 @@ final class Room {
     private volatile long usedBytes;
     private volatile long bufferedBytes;
     private volatile long usableBytes;
+    private volatile long diskBytes;
 
     Room(Path folder) {
         this.folder = folder.toFile();
@@ -26,7 +27,7 @@ final class Room {
 
     /** What is in write buffers counts as taken a second time, since its log is deleted only after its files are written. */
     Disks.Space space() {
-        return new Disks.Space(usedBytes, Math.max(0, usableBytes - bufferedBytes - unmeasured.get()));
+        return new Disks.Space(usedBytes, Math.max(0, usableBytes - bufferedBytes - unmeasured.get()), diskBytes);
     }
 
     long usableBytes() {
@@ -44,6 +45,8 @@ final class Room {
     /** It blocks. */
     void measure() {
         usableBytes = folder.getUsableSpace();
+        // As df counts it: without the blocks that only root may use.
+        diskBytes = folder.getTotalSpace() - folder.getFreeSpace() + usableBytes;
     }
 
     void count(long used, long buffered) {

@@ -98,6 +98,7 @@ public final class NodeCalls {
      * @param replaced the replicas whose places others have taken, and whose folders it has yet to carry from and delete
      * @param isStopping whether it is about to stop, unless it finds that a neighbour is too
      * @param release empty from release 0.6.0
+     * @param diskBytes its whole disk, with what other programs have on it. It is zero from releases that do not know format level 5
      */
     public record Report(
             @Tag(1) NodeRef node,
@@ -111,7 +112,8 @@ public final class NodeCalls {
             @Tag(9) List<ReplicaId> replaced,
             @Tag(10) boolean isStopping,
             @Tag(11) boolean isRemoved,
-            @Tag(64) String release) {
+            @Tag(64) String release,
+            @Tag(90) long diskBytes) {
         public Optional<ReplicaReport> of(ReplicaId replica) {
             return replicas.stream().filter(it -> it.id().equals(replica)).findFirst();
         }

@@ -241,7 +241,8 @@ public final class StoreNode implements Network.Service {
                         .toList(),
                 plannedStop.isStopping(),
                 isRemoved,
-                store.access().release().name());
+                store.access().release().name(),
+                space.diskBytes());
     }
 
     private boolean isInFirstRun(HostedReplica one) {

@@ -9,7 +9,16 @@ import java.util.function.Consumer;
 
 /** A node's data folder: one {@link Disk} for each replica, and one small note. Its calls fail with {@link DiskFailure}. */
 public interface Disks {
-    record Space(long usedBytes, long freeBytes) {}
+    /**
+     * @param usedBytes what the open replicas take
+     * @param diskBytes the whole disk, with what other programs have on it
+     */
+    record Space(long usedBytes, long freeBytes, long diskBytes) {
+        /** Of a disk that has nothing else on it. */
+        public Space(long usedBytes, long freeBytes) {
+            this(usedBytes, freeBytes, usedBytes + freeBytes);
+        }
+    }
 
     /**
      * For operators.

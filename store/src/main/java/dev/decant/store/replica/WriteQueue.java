@@ -67,8 +67,8 @@ final class WriteQueue {
         long bytes;
     }
 
-    private static final long MOST_KEPT_BYTES = 512 << 20;
-    private static final int KEPT_SHARE = 50;
+    /** Of what the node holds, which leaves 3% of a disk of its own. Of the whole disk, other programs' files could forbid all writes. */
+    private static final int KEPT_SHARE = 32;
 
     /** A compaction of large rows may write so much after it has been told to stop. A node that holds little keeps a quarter of what it holds. */
     private static final long LEAST_KEPT_BYTES = 64 << 20;
@@ -289,8 +289,7 @@ final class WriteQueue {
         Disks.Space space = context.ports().disks().space();
         long least = context.limits().leastFreeBytes();
         long forCompaction = Math.max(
-                keepsAll ? Math.min(LEAST_KEPT_BYTES, space.usedBytes() / 4) : 0,
-                Math.min(MOST_KEPT_BYTES, space.usedBytes() / KEPT_SHARE));
+                keepsAll ? Math.min(LEAST_KEPT_BYTES, space.usedBytes() / 4) : 0, space.usedBytes() / KEPT_SHARE);
         return space.freeBytes()
                 >= (Group.hasLines(state.group()) ? least / 8 : least + forCompaction) / (keepsAll ? 1 : 2);
     }

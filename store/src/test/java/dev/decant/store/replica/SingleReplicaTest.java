@@ -300,8 +300,16 @@ class SingleReplicaTest {
         assertThatThrownBy(() -> loop.await(group.write("site0", group.rows("k", 1, 5))))
                 .hasMessageContaining("disk is full");
         assertThat(read(SHARD, rows, false).rows()).isEqualTo(rows);
-        node.disk.freeBytes = 1 << 30;
+        node.disk.freeBytes = node.disk.bytes / 25;
         loop.await(group.write("site0", group.rows("k", 1, 5)));
+    }
+
+    @Test
+    void aLargeDiskKeepsThreePercent() {
+        node.disk.freeBytes = node.disk.bytes / 34;
+
+        assertThatThrownBy(() -> loop.await(group.write("site0", group.rows("k", 1, 5))))
+                .hasMessageContaining("disk is full");
     }
 
     @Test
