@@ -1,5 +1,6 @@
 package dev.decant.operations.feeds;
 
+import dev.decant.mover.groups.LeftLogs;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.groups.Departures;
 import dev.decant.mover.groups.Erasures;
@@ -33,6 +34,7 @@ public final class FeedProgress implements Erasures.FeedPositions {
     private final FeedStore store;
     private final GroupLogs logs;
     private final Departures departures;
+    private final LostLogs lostLogs;
     /** By the feed's id, for a while: all erasures would else ask every group at each try. */
     private final Map<Long, CompletableFuture<Boolean>> expiries = new HashMap<>();
 
@@ -42,6 +44,8 @@ public final class FeedProgress implements Erasures.FeedPositions {
         this.store = new FeedStore(metadata, limits.partitionPageLines());
         this.logs = new GroupLogs(client.loop(), client.quorums(), client.limits());
         this.departures = new Departures(metadata, limits.partitionPageLines());
+        this.lostLogs =
+                new LostLogs(client.loop(), logs, new LeftLogs(metadata, limits.partitionPageLines()), departures);
     }
 
     @Override
@@ -106,7 +110,13 @@ public final class FeedProgress implements Erasures.FeedPositions {
         }
         return logs.exists(at.group())
                 .thenCompose(
-                        exists -> exists ? meetsAGap(at, scope) : departures.anyBeyond(at.group(), scope, at.vector()));
+                        exists -> exists ? lacksALog(at, scope) : departures.anyBeyond(at.group(), scope, at.vector()));
+    }
+
+    /** A log that was lost with its disks leaves no gap, and expires a feed all the same. */
+    private CompletableFuture<Boolean> lacksALog(FeedPosition at, String scope) {
+        return meetsAGap(at, scope)
+                .thenCompose(meets -> meets ? CompletableFuture.completedFuture(true) : lostLogs.hasMissed(at, scope));
     }
 
     /** Whether a reader's next call would. Like that call, it goes on past other tables' entries until it has a page of the feed's own. */

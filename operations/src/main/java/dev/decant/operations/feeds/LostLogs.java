@@ -68,6 +68,10 @@ final class LostLogs {
                         })));
     }
 
+    CompletableFuture<Boolean> hasMissed(FeedPosition at, String scope) {
+        return leftLogs.read(List.of(at.group())).thenCompose(left -> hasMissed(at, scope, left.apply(at.group())));
+    }
+
     private CompletableFuture<Boolean> hasMissed(FeedPosition at, String scope, LeftLogs.Left left) {
         if (at.vector().covers(left.logged())) {
             return completedFuture(false);
