@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import dev.decant.store.format.Holder;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
@@ -365,6 +366,20 @@ public final class SimulatedStore extends Backend {
                         Lines.isValue(row) && Lines.partitionOf(row.key()).equals(partition.name()))
                 .map(Lines::toMetadata)
                 .toList();
+    }
+
+    /** The successors that the site's catalog names for its seats in the group, and has yet to admit. One may never have had a folder. */
+    Stream<Holder> unadmitted(int site, long group) {
+        List<Holder> named = visible(site, MetadataPartition.inGroup("holders", Group.nameOf(group))).stream()
+                .filter(line -> !line.key().equals("-") && !line.key().startsWith("+"))
+                .map(line -> Tagged.decode(Holder.class, line.value()))
+                .filter(it -> it.site().equals(sites.get(site)))
+                .toList();
+        return named.stream()
+                .filter(it -> named.stream()
+                        .noneMatch(other -> other.admitted()
+                                && other.seat() == it.seat()
+                                && other.id().rank() >= it.id().rank()));
     }
 
     /** The group as it was made, if that site's catalog has it. */

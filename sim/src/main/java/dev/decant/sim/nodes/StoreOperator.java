@@ -109,6 +109,10 @@ public final class StoreOperator {
                             provideSpares(it.node());
                         }
                     });
+            store.unadmitted(trio.site(), trio.group())
+                    .map(it -> store.node(it.node().name()))
+                    .filter(SimulatedNode::isDead)
+                    .forEach(SimulatedNode::revive);
         }
         // The word is for a whole site, and would also end a stall that has no cause.
         waiting.stream().filter(site -> !hasNeedlessStall(site)).forEach(site -> Answers.detach(giveUpTheDead(site)));

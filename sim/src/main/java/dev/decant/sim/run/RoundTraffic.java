@@ -84,8 +84,11 @@ final class RoundTraffic {
                 random.chance(abroad) ? random.pick(deployment.servers()).site() : reader.site());
         if (random.chance(0.4)) {
             SimulatedProcess<ServerRole> server = random.pick(servers);
+            // The read may have been in another site, and a new table is not ready in all of them at once.
+            Predicate<KeyRequest.Told> isTooEarly = client.isTooEarly(server.site(), table);
             Predicate<KeyRequest.Told> hasFailed = told -> told.status() == KeyRequest.Status.UNKNOWN
                     && read.status() != KeyRequest.Status.UNKNOWN
+                    && !isTooEarly.test(told)
                     && !mayFail.test(table);
             boolean mayBeJoining = !deployment.mustServe(server);
             Answers.detach(client.send(server, table, key, wish)
