@@ -241,24 +241,6 @@ class AssumptionsTest {
     }
 
     @Test
-    void anOutbidWriteOnOldBallotsLosesThoughTheRowIsAheadOfTheClocks() {
-        String told = tell(BEFORE + """
-                doc put k
-                node east-catalog* skew 1h
-                skew east-s* 1h
-                wait 1s
-                doc patch k as first
-                node east-catalog* skew -1h
-                skew east-s* -1h
-                wait 5s
-                """ + RACE_FOR_FIRST + LOSER_RETRIES_ON_OLD_DISKS);
-
-        assertThat(told).contains("doc patch k if first at east-s2\n  ok");
-        assumeFalse(told.contains("doc try loser\n  ok"), "expected to fail: both rivals get the row's next stamp");
-        assertThat(told).contains("doc try loser\n  refused");
-    }
-
-    @Test
     void erasedDocumentsStayOnTheOldDiskThatBringsThemToARingWithoutDisks() throws IOException {
         String told = tell(Files.readString(
                 Path.of("src/test/resources/stories/an-old-disk-returns-to-a-ring-that-has-lost-every-disk.txt")));

@@ -40,11 +40,17 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
     /**
      * @param floor the table's, which every new timestamp goes above
      * @param rootFloor what the root of an absent key goes just above
+     * @param patchTag what a patch is to be tagged with, or 0 for nothing
      */
     record Moment(
-            long micros, long floor, long rootFloor, int site, RandomGenerator random, UnaryOperator<Version> marking) {
+            long micros, long floor, long rootFloor, int site, RandomGenerator random, UnaryOperator<Version> marking, long patchTag) {
         Moment noEarlierThan(long least) {
-            return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking);
+            return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking, patchTag);
+        }
+
+        /** It draws here, as a large patch is applied off the loop. */
+        Moment withNewTag() {
+            return new Moment(micros, floor, rootFloor, site, random, marking, random.nextLong() | 1);
         }
     }
 
@@ -106,9 +112,11 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
                 .forEach((name, value) -> changes.add(name, new Amendments.Field(micros, now.site, value)));
         SortedMap<Integer, Long> seen = new TreeMap<>(old.seen());
         seen.put(now.site, micros);
+        SortedMap<Integer, Long> tags = new TreeMap<>(old.patchTags());
+        tags.compute(now.site, (site, earlier) -> now.patchTag == 0 ? null : now.patchTag);
         PatchedFields fields = old.fields().merge(changes.build());
         Row patched = Row.amended(
-                row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields));
+                row.key(), row.version(), new Amendments(old.turn(), old.base(), old.deadline(), seen, fields, tags));
         // Several sites' patches can together pass the limits. Such a row may then change, but not grow.
         boolean isTooLarge = patched.cell().length > Math.max(CELL_BYTES, row.cell().length)
                 || (patched.cell().length > DOCUMENT_BYTES

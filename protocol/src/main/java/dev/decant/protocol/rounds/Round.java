@@ -246,7 +246,8 @@ final class Round {
                 Math.max(held.view().versionFloor(), switched),
                 site,
                 loop.random(),
-                setting.views::marked);
+                setting.views::marked,
+ 0);
         Optional<Row> inheritedRow = inherited
                 .stamps()
                 .filter(it -> it.areOutdatedBy(read, site))
@@ -328,14 +329,15 @@ final class Round {
         Optional<Row> before = row;
         boolean isPatch = change.kind() == Change.Kind.PATCH;
         patchedBytes += isPatch ? before.map(Row::bytes).orElse(0) + change.text().length : 0;
-        Change.Moment stamped = now.noEarlierThan(
+        boolean isTagged = setting.ports.level().hasReached(FormatLevel.V5);
+        Change.Moment stamped = (isTagged && isPatch ? now.withNewTag() : now).noEarlierThan(
                 Math.max(petition.reservedMicros(), stamps.orElse(Stamps.NONE).known() + 1));
         // Any other change draws on the loop's randomness.
         return setting.aside
                 .run(isPatch ? patchedBytes : 0, () -> change.applyTo(subject.key(), before, stamped))
                 .thenAccept(effect -> {
                     row = effect.row();
-                    stamps = stamps.map(it -> it.making(before, row, site));
+                    stamps = stamps.map(it -> it.making(before, row, site, isTagged));
                     Ruling ruling = new Ruling(
                             id,
                             effect.kind(),

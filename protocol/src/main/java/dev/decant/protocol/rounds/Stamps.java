@@ -21,13 +21,25 @@ import java.util.stream.Stream;
  * @param base the greatest that the table may have had before the open ones, or 0 if there are none
  * @param open those that have been made since the last value that is known to be done
  */
-record Stamps(long known, long forgotten, long base, List<Long> open) {
+record Stamps(long known, long forgotten, long base, List<Open> open) {
     static final Stamps NONE = new Stamps(0, 0);
 
     /** A claim above this could leave a plain write no greater version. Only a restore brings such stamps. */
     private static final long GREATEST = Version.GREATEST_MICROS / 4;
 
     private static final int SITE_SHIFT = 56;
+
+    /**
+     * A write that may have yet to reach the table. A rival that has outbid it can have the same stamp, as when both get the next microsecond
+     * of a row that is ahead of the clocks.
+     *
+     * @param tag what tells the two apart, or 0 below format level 5
+     */
+    record Open(long stamp, long tag) {
+        boolean mayBe(long otherStamp, long otherTag) {
+            return stamp == otherStamp && (tag == otherTag || tag == 0 || otherTag == 0);
+        }
+    }
 
     private Stamps(long known, long forgotten) {
         this(known, forgotten, 0, List.of());
@@ -63,6 +75,14 @@ record Stamps(long known, long forgotten, long base, List<Long> open) {
         return stamp <= GREATEST ? stamp : 0;
     }
 
+    /** The tag of the write whose stamp the row has. An expiry sets the last bit of its document's turn. */
+    private static long tagIn(Optional<Row> row, int site) {
+        return row.map(it -> it.shownVersion().seen().containsKey(site)
+                        ? it.patchTagOf(site)
+                        : it.shownVersion().turn().tag() & ~1L)
+                .orElse(0L);
+    }
+
     /** A stamp that the row does not claim may be above later reservations, and so proves nothing. */
     private static long shownBy(Optional<Row> read, int site) {
         return stampIn(read.filter(it -> stampIn(it, site) <= Math.max(it.micros(), it.claim())), site);
@@ -74,11 +94,11 @@ record Stamps(long known, long forgotten, long base, List<Long> open) {
      */
     boolean areOutdatedBy(Optional<Row> read, int site) {
         long shown = shownBy(read, site);
-        return !open.isEmpty() && shown > base && !open.contains(shown);
+        return !open.isEmpty() && shown > base && open.stream().noneMatch(it -> it.mayBe(shown, tagIn(read, site)));
     }
 
     boolean isOpen(DocumentVersion version, int site) {
-        return open.contains(stampIn(version, site));
+        return open.stream().anyMatch(it -> it.stamp == stampIn(version, site));
     }
 
     /** After a read of the table. */
@@ -90,7 +110,7 @@ record Stamps(long known, long forgotten, long base, List<Long> open) {
     }
 
     /** After a request has found the row as it was before, and left it so. */
-    Stamps making(Optional<Row> before, Optional<Row> row, int site) {
+    Stamps making(Optional<Row> before, Optional<Row> row, int site, boolean isTagged) {
         long found = Math.max(known, stampIn(before, site));
         long made = stampIn(row, site);
         return made > found
@@ -98,7 +118,7 @@ record Stamps(long known, long forgotten, long base, List<Long> open) {
                         made,
                         forgotten,
                         open.isEmpty() ? found : base,
-                        Stream.concat(open.stream(), Stream.of(made)).toList())
+                        Stream.concat(open.stream(), Stream.of(new Open(made, isTagged ? tagIn(row, site) : 0))).toList())
                 : new Stamps(Math.max(known, made), forgotten, base, open);
     }
 
@@ -111,15 +131,26 @@ record Stamps(long known, long forgotten, long base, List<Long> open) {
     void writeTo(RecordCodec.Out out) {
         out.number(known).number(forgotten);
         if (!open.isEmpty()) {
-            out.number(base).list(open, RecordCodec.Out::number);
+            out.number(base).list(open, (list, it) -> list.number(it.stamp));
+        }
+        if (open.stream().anyMatch(it -> it.tag != 0)) {
+            open.forEach(it -> out.number(it.tag));
         }
     }
 
     static Stamps read(RecordCodec.In in) {
         long known = in.number();
         long forgotten = in.number();
-        return in.hasMore()
-                ? new Stamps(known, forgotten, in.number(), in.list(RecordCodec.In::number))
-                : new Stamps(known, forgotten);
+        if (!in.hasMore()) {
+            return new Stamps(known, forgotten);
+        }
+        long base = in.number();
+        List<Long> stamps = in.list(RecordCodec.In::number);
+        boolean isTagged = in.hasMore();
+        return new Stamps(
+                known,
+                forgotten,
+                base,
+                stamps.stream().map(it -> new Open(it, isTagged ? in.number() : 0)).toList());
     }
 }

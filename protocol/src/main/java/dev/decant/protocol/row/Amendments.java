@@ -1,5 +1,8 @@
 package dev.decant.protocol.row;
 
+import java.util.Objects;
+import java.util.List;
+import java.util.Collections;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,9 +19,11 @@ import java.util.TreeMap;
  * @param base the plain cell of that write, or of the root's
  * @param seen for each site, the timestamp of its last patch of this base
  * @param fields each top-level name that has been patched
+ * @param patchTags for each site, a random tag of that last patch, from format level 5 on. Two rival patches can have one version, and only
+ *     this tells which of them the row has. No client sees it
  */
 public record Amendments(
-        Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, PatchedFields fields) {
+        Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, PatchedFields fields, SortedMap<Integer, Long> patchTags) {
     public static final Version NO_TURN = new Version(0, 0);
 
     private static final int DEADLINE_AT = 2 * Long.BYTES;
@@ -29,6 +34,11 @@ public record Amendments(
             .thenComparing(Amendments::base, Arrays::compareUnsigned)
             .thenComparingLong(it -> it.deadline.count)
             .thenComparingInt(it -> it.deadline.site);
+
+    public Amendments(
+            Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, PatchedFields fields) {
+        this(turn, base, deadline, seen, fields, Collections.emptySortedMap());
+    }
 
     /** The reading of that site's count of seconds at which the document expires. */
     public record Deadline(int site, long count) {
@@ -72,10 +82,16 @@ public record Amendments(
     }
 
     static DocumentVersion versionIn(Version root, ByteBuffer in) {
-        return new DocumentVersion(root, new Version(in.getLong(), in.getLong()), seen(in.position(SEEN_AT)));
+        return new DocumentVersion(root, new Version(in.getLong(), in.getLong()), bySite(in.position(SEEN_AT)).tailMap(0));
     }
 
-    private static SortedMap<Integer, Long> seen(ByteBuffer in) {
+    /** Reads only that part of the bytes. It is 0 if the site's last patch has none. */
+    static long patchTagIn(ByteBuffer in, int site) {
+        return bySite(in.position(SEEN_AT)).getOrDefault(~site, 0L);
+    }
+
+    /** The cell has one list: each timestamp under its site's number, and each tag under the complement of that. */
+    private static SortedMap<Integer, Long> bySite(ByteBuffer in) {
         SortedMap<Integer, Long> all = new TreeMap<>();
         for (int left = in.getInt(); left > 0; left--) {
             all.put(in.getInt(), in.getLong());
@@ -92,23 +108,35 @@ public record Amendments(
         SortedMap<Integer, Long> allSeen = new TreeMap<>(seen);
         other.seen.forEach((site, micros) -> allSeen.merge(site, micros, Math::max));
         Amendments greater = order >= 0 ? this : other;
-        return new Amendments(turn, greater.base, greater.deadline, allSeen, fields.merge(other.fields));
+        SortedMap<Integer, Long> tags = new TreeMap<>();
+        for (Amendments each : List.of(this, other)) {
+            each.patchTags.forEach((site, tag) -> {
+                if (Objects.equals(each.seen.get(site), allSeen.get(site))) {
+                    tags.merge(site, tag, Math::max);
+                }
+            });
+        }
+        return new Amendments(turn, greater.base, greater.deadline, allSeen, fields.merge(other.fields), tags);
     }
 
     byte[] toBytes() {
-        int size = 36 + base.length + 12 * seen.size() + fields.bytes().remaining();
+        int entries = seen.size() + patchTags.size();
+        int size = 36 + base.length + SITE_AND_NUMBER_BYTES * entries + fields.bytes().remaining();
         ByteBuffer out = ByteBuffer.allocate(size).putLong(turn.micros()).putLong(turn.tag());
-        out.putInt(deadline.site).putLong(deadline.count).putInt(seen.size());
+        out.putInt(deadline.site).putLong(deadline.count).putInt(entries);
         seen.forEach((site, micros) -> out.putInt(site).putLong(micros));
+        patchTags.forEach((site, tag) -> out.putInt(~site).putLong(tag));
         return out.putInt(base.length).put(base).put(fields.bytes()).array();
     }
 
     static Amendments of(ByteBuffer in) {
         Version turn = new Version(in.getLong(), in.getLong());
         Deadline deadline = new Deadline(in.getInt(), in.getLong());
-        SortedMap<Integer, Long> seen = seen(in);
+        SortedMap<Integer, Long> bySite = bySite(in);
+        SortedMap<Integer, Long> tags = new TreeMap<>();
+        bySite.headMap(0).forEach((complement, tag) -> tags.put(~complement, tag));
         byte[] base = bytes(in);
-        return new Amendments(turn, base, deadline, seen, new PatchedFields(in));
+        return new Amendments(turn, base, deadline, bySite.tailMap(0), new PatchedFields(in), tags);
     }
 
     static byte[] bytes(ByteBuffer in) {

@@ -162,6 +162,11 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return is(AMENDED) ? Amendments.versionIn(version(), body()) : DocumentVersion.of(version());
     }
 
+    /** See {@link Amendments#patchTags}. It is 0 if there is none. */
+    public long patchTagOf(int site) {
+        return is(AMENDED) ? Amendments.patchTagIn(body(), site) : 0;
+    }
+
     public boolean isAmended() {
         return is(AMENDED);
     }
@@ -181,7 +186,7 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
             return this;
         }
         Amendments old = amendments();
-        return amended(key, version(), new Amendments(old.turn(), old.base(), deadline, old.seen(), old.fields()));
+        return amended(key, version(), new Amendments(old.turn(), old.base(), deadline, old.seen(), old.fields(), old.patchTags()));
     }
 
     /** The text of the last put, without the patches since. Empty after a delete. */

@@ -102,13 +102,17 @@ class RowMergeTest {
                                     random.nextInt(2),
                                     random.nextInt(2),
                                     "f" + random.nextInt(2),
-                                    1 + random.nextInt(3));
+                                    1 + random.nextInt(3), random.nextInt(3));
                     };
             return random.nextInt(4) == 0 ? row.merge(Row.claiming(KEY, 8 + random.nextInt(6))) : row;
         });
     }
 
     private static Row patched(long turn, int site, String name, long micros) {
+        return patched(turn, site, name, micros, 0);
+    }
+
+    private static Row patched(long turn, int site, String name, long micros, long tag) {
         return Row.amended(
                 KEY,
                 ROOT,
@@ -117,7 +121,8 @@ class RowMergeTest {
                         Row.document(KEY, ROOT, bytes("{}")).cell(),
                         Amendments.Deadline.NONE,
                         new TreeMap<>(Map.of(site, micros)),
-                        PatchedFields.of(Map.of(name, new Amendments.Field(micros, site, bytes("1"))))));
+                        PatchedFields.of(Map.of(name, new Amendments.Field(micros, site, bytes("1")))),
+ new TreeMap<>(tag == 0 ? Map.of() : Map.of(site, tag))));
     }
 
     private static byte[] bytes(String text) {
