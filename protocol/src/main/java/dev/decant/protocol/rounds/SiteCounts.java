@@ -132,14 +132,25 @@ public final class SiteCounts {
                 });
     }
 
-    /** Ends the present epoch and the next at once, and at least this one. Gives the last that it has ended. */
+    /**
+     * Ends the present epoch and the next at once, and at least this one. Gives the last that it has ended, once every site knows of that.
+     * This site's catalog may be lost again, and the next loss must end a later epoch, or the requests and rows from between the two would
+     * pass for new ones. The first exchange keeps a site that is cut off from ending two more epochs with each try.
+     */
     CompletableFuture<Long> endEpochs(long least) {
-        return ballots.cluster().thenCombine(read(), Now::new).thenCompose(now -> {
+        return ballots.cluster().thenCombine(exchange().thenCompose(heard -> read()), Now::new).thenCompose(now -> {
             long last = Math.max(least, epochIn(now) + 1);
             return write(leastEpochOf(now.cluster.ownSite()), last + 1)
-                    .thenCompose(written -> now())
+                    .thenCompose(written -> exchange())
+                    .thenCompose(told -> now())
                     .thenApply(known -> last);
         });
+    }
+
+    private CompletableFuture<?> exchange() {
+        return Safeguard.CLOSED_EPOCH_LEAVES_THE_SITE.holds()
+                ? MetadataReads.all(ports.metadata()::settle, COUNTS, limits.partitionPageLines())
+                : Async.done();
     }
 
     /** The key, among the counts, of the epoch that the site is in until its count has caught up. */

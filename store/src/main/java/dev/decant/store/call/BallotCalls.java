@@ -1,5 +1,6 @@
 package dev.decant.store.call;
 
+import dev.decant.store.format.Term;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
@@ -53,8 +54,16 @@ public final class BallotCalls {
         return Stream.generate(ids::getLong).limit(ids.remaining() / Long.BYTES).toList();
     }
 
-    /** For a vote, a row that is only a claim asks for a promise, and any other for its value to be accepted. */
-    public record Ballots(@Tag(1) List<Row> rows) {}
+    /**
+     * For a vote, a row that is only a claim asks for a promise, and any other for its value to be accepted.
+     *
+     * @param terms if there are any, the replica files the rows only while these are the terms that it knows
+     */
+    public record Ballots(@Tag(1) List<Row> rows, @Tag(64) List<Term> terms) {
+        public Ballots(List<Row> rows) {
+            this(rows, List.of());
+        }
+    }
 
     /** @param accepted with a promise, the value that the replica accepted last */
     public record Cast(

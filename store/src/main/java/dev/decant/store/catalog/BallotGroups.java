@@ -1,5 +1,6 @@
 package dev.decant.store.catalog;
 
+import java.time.Duration;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.BallotStore;
@@ -41,6 +42,7 @@ final class BallotGroups implements BallotStore {
     private final Ushers ushers;
     private final QuorumRows records;
     private final int pageRows;
+    private final Duration callTimeout;
     private final TurnBatches<Long, Row, List<Answer<BallotCalls.Votes>>> votes;
     private final TurnBatches<Long, BallotCalls.Leave, ?> leaves;
 
@@ -55,6 +57,7 @@ final class BallotGroups implements BallotStore {
         this.site = quorums.peers().site();
         this.records = new QuorumRows(loop, quorums, limits);
         this.pageRows = limits.keysAtOnce();
+        this.callTimeout = limits.callTimeout();
         this.ushers = new Ushers(quorums.peers(), limits);
         this.votes = new TurnBatches<>(
                 loop,
@@ -185,17 +188,38 @@ final class BallotGroups implements BallotStore {
     }
 
     private CompletableFuture<Void> reopen(long group, LongFunction<CompletableFuture<Long>> ending) {
-        return mark(group, BallotCalls.LOSSES)
-                .thenCompose(losses -> losses.claim() == 0
-                        ? CompletableFuture.completedFuture(losses)
-                        : closeAfterLoss(group, losses.claim(), ending))
-                .thenCompose(losses -> {
-                    List<Long> unsettled = BallotCalls.unsettledIn(losses);
-                    return settler.settle(unsettled, new ReplicaCalls.Epoch(group, losses.micros()))
-                            .thenCompose(left -> left.equals(unsettled)
-                                    ? Async.done()
-                                    : file(group, List.of(BallotCalls.losses(losses.micros(), left))));
+        return quorums.askAll(group, site, BallotCalls.LOOK, new BallotCalls.Look(List.of(BallotCalls.LOSSES)))
+                .thenCompose(quorum -> {
+                    Row found = quorum.stream()
+                            .flatMap(it -> it.body().rows().stream())
+                            .reduce(Row.claiming(BallotCalls.LOSSES, 0), Row::merge);
+                    return found.claim() == 0
+                            ? settle(group, found, quorum)
+                            : closeAfterLoss(group, found.claim(), ending)
+                                    .thenCompose(losses ->
+                                            fileAt(quorum, losses).thenCompose(filed -> settle(group, losses, quorum)));
                 });
+    }
+
+    private CompletableFuture<Void> settle(long group, Row losses, List<Answer<BallotCalls.Looked>> quorum) {
+        List<Long> unsettled = BallotCalls.unsettledIn(losses);
+        return settler.settle(unsettled, new ReplicaCalls.Epoch(group, losses.micros()))
+                .thenCompose(left -> left.equals(unsettled)
+                        ? Async.done()
+                        : fileAt(quorum, BallotCalls.losses(losses.micros(), left)));
+    }
+
+    /** Only at the replicas that told of the loss, and only if none has heard of a join since, which may be that of another loss. */
+    private CompletableFuture<Void> fileAt(List<Answer<BallotCalls.Looked>> quorum, Row losses) {
+        return Async.map(
+                        quorum,
+                        it -> quorums.peers()
+                                .call(
+                                        it.from(),
+                                        BallotCalls.FILE,
+                                        new BallotCalls.Ballots(List.of(losses), it.voice().terms()),
+                                        callTimeout))
+                .thenAccept(filed -> {});
     }
 
     /** Gives the new row of losses. A proposer's own epoch is two above the sealed one. */
@@ -203,9 +227,7 @@ final class BallotGroups implements BallotStore {
         return mark(group, BallotCalls.EPOCHS)
                 .thenCompose(epochs -> ending.apply(Math.max(epochs.head().greatestMicros() + 2, loss + 1)))
                 .thenCombine(groupsToSettle(), BallotCalls::losses)
-                .thenCompose(losses -> markClosed(group, losses.micros())
-                        .thenCompose(closed -> file(group, List.of(losses)))
-                        .thenApply(filed -> losses));
+                .thenCompose(losses -> markClosed(group, losses.micros()).thenApply(closed -> losses));
     }
 
     /** Nodes of release 0.6.0 cannot be told. */

@@ -1,5 +1,6 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.format.Term;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.Safeguard;
@@ -65,7 +66,7 @@ final class BallotKeeper {
         handlers.on(BallotCalls.FINISH, (site, finished) -> finish(finished.leaves()));
         handlers.on(
                 BallotCalls.FILE,
-                (site, filed) -> merge(WriteQueue.Kind.CLIENT, filed.rows()).thenApply(done -> Call.NOTHING));
+                (site, filed) -> merge(WriteQueue.Kind.CLIENT, filed.rows(), filed.terms()).thenApply(done -> Call.NOTHING));
         handlers.on(BallotCalls.LOOK, (site, look) -> look(look.keys()));
         handlers.on(BallotCalls.SWEEP, (site, sweep) -> sweep(sweep));
     }
@@ -150,6 +151,10 @@ final class BallotKeeper {
     }
 
     private CompletableFuture<Void> merge(WriteQueue.Kind kind, List<Row> rows) {
+        return merge(kind, rows, List.of());
+    }
+
+    private CompletableFuture<Void> merge(WriteQueue.Kind kind, List<Row> rows, List<Term> terms) {
         requireIntact(rows);
         // A full disk takes those too, or nothing would ever be forgotten.
         boolean isOfEpochs = rows.stream()
@@ -159,8 +164,17 @@ final class BallotKeeper {
                         kind,
                         Rows.places(shard, rows),
                         isOfEpochs ? 0 : Rows.weight(rows),
-                        (commit, from, to) ->
-                                rows.subList(from, to).forEach(row -> commit.write(shard, row, Origin.REPEATED)));
+                        (commit, from, to) -> {
+                            requireNoJoinSince(terms, commit);
+                            rows.subList(from, to).forEach(row -> commit.write(shard, row, Origin.REPEATED));
+                        });
+    }
+
+    /** Disks that were lost since claim a low epoch, and the late end of an earlier loss would replace that claim. */
+    private static void requireNoJoinSince(List<Term> terms, Commit commit) {
+        if (!terms.isEmpty() && !terms.equals(commit.knownTerms()) && Safeguard.REOPENING_NAMES_ITS_TERMS.holds()) {
+            throw new Unavailable("a replica of the ballots has joined since their loss was read");
+        }
     }
 
     /** The epochs come last, so that they account for any row that has just been forgotten. */

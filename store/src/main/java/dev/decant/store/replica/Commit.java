@@ -222,6 +222,10 @@ final class Commit {
         }
     }
 
+    List<Term> knownTerms() {
+        return terms.known();
+    }
+
     void learn(int seat, Term term) {
         if (term.isAfter(terms.known().get(seat))) {
             List<Term> known = new ArrayList<>(terms.known());

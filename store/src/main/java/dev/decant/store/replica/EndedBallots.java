@@ -1,5 +1,8 @@
 package dev.decant.store.replica;
 
+import dev.decant.store.call.Call;
+import dev.decant.store.call.Answer;
+import java.time.Duration;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Row;
@@ -27,6 +30,7 @@ final class EndedBallots {
     private final Map<Long, Long> ended = new HashMap<>();
 
     private final Map<Long, CompletableFuture<Void>> asking = new HashMap<>();
+    private final Map<Long, CompletableFuture<Void>> reminding = new HashMap<>();
 
     EndedBallots(Core core) {
         this.core = core;
@@ -34,10 +38,11 @@ final class EndedBallots {
 
     void serve(Handlers handlers) {
         handlers.on(ReplicaCalls.END_BALLOTS, (site, lost) -> {
-            ended.merge(lost.ballotGroup(), lost.epoch(), Math::max);
+            long known = ended.merge(lost.ballotGroup(), lost.epoch(), Math::max);
             // A row that has passed the check may not be synced yet, and the vector must include it.
             return core.queue()
                     .submit(commit -> {})
+                    .thenCompose(synced -> known > lost.epoch() ? remind(lost.ballotGroup()) : Async.done())
                     .thenApply(synced -> new ReplicaCalls.Marks(core.state().vector(), List.of()));
         });
     }
@@ -53,14 +58,7 @@ final class EndedBallots {
     }
 
     private CompletableFuture<Void> ask(long ballotGroup) {
-        Quorums quorums = core.context().quorums();
-        return quorums.groups()
-                .group(ballotGroup)
-                .thenCompose(group -> quorums.askAll(
-                        ballotGroup,
-                        group.sites().get(0),
-                        BallotCalls.LOOK,
-                        new BallotCalls.Look(List.of(BallotCalls.LOSSES))))
+        return call(ballotGroup, BallotCalls.LOOK, new BallotCalls.Look(List.of(BallotCalls.LOSSES)))
                 .thenAccept(quorum -> {
                     Row losses = quorum.stream()
                             .flatMap(it -> it.body().rows().stream())
@@ -72,11 +70,33 @@ final class EndedBallots {
                 });
     }
 
+    /**
+     * A ballot group can forget a loss, if its disks go back, or if every site loses its catalog. It would then grant epochs whose rows this
+     * replica refuses. The claim counts as a new loss there, and changes nothing in a group that knows of this epoch.
+     */
+    private CompletableFuture<Void> remind(long ballotGroup) {
+        Row loss = Row.claiming(BallotCalls.LOSSES, ended.getOrDefault(ballotGroup, 0L));
+        return reminding.compute(
+                ballotGroup,
+                (same, last) -> last == null || last.isDone()
+                        ? call(ballotGroup, BallotCalls.FILE, new BallotCalls.Ballots(List.of(loss))).thenAccept(quorum -> {})
+                        : last);
+    }
+
+    private <Q extends Record, A extends Record> CompletableFuture<List<Answer<A>>> call(
+            long ballotGroup, Call<Q, A> call, Q request) {
+        Quorums quorums = core.context().quorums();
+        return quorums.groups()
+                .group(ballotGroup)
+                .thenCompose(group -> quorums.askAll(ballotGroup, group.sites().get(0), call, request));
+    }
+
     /** To be called in the commit that takes the rows. */
     void requireNone(List<Epoch> epochs) {
         for (Epoch it : epochs) {
             if (it.epoch() <= ended.getOrDefault(it.ballotGroup(), 0L)
                     && Safeguard.LOST_BALLOTS_END_THEIR_ROWS.holds()) {
+                core.after(Duration.ZERO, () -> Async.detach(remind(it.ballotGroup())));
                 throw lost();
             }
         }
