@@ -1,9 +1,9 @@
 package dev.decant.operations.feeds;
 
-import dev.decant.mover.groups.LeftLogs;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.groups.Departures;
 import dev.decant.mover.groups.Erasures;
+import dev.decant.mover.groups.LeftLogs;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.LogCalls;

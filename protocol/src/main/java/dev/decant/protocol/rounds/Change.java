@@ -43,7 +43,13 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
      * @param patchTag what a patch is to be tagged with, or 0 for nothing
      */
     record Moment(
-            long micros, long floor, long rootFloor, int site, RandomGenerator random, UnaryOperator<Version> marking, long patchTag) {
+            long micros,
+            long floor,
+            long rootFloor,
+            int site,
+            RandomGenerator random,
+            UnaryOperator<Version> marking,
+            long patchTag) {
         Moment noEarlierThan(long least) {
             return new Moment(Math.max(micros, least), floor, rootFloor, site, random, marking, patchTag);
         }

@@ -247,7 +247,7 @@ final class Round {
                 site,
                 loop.random(),
                 setting.views::marked,
- 0);
+                0);
         Optional<Row> inheritedRow = inherited
                 .stamps()
                 .filter(it -> it.areOutdatedBy(read, site))
@@ -330,8 +330,9 @@ final class Round {
         boolean isPatch = change.kind() == Change.Kind.PATCH;
         patchedBytes += isPatch ? before.map(Row::bytes).orElse(0) + change.text().length : 0;
         boolean isTagged = setting.ports.level().hasReached(FormatLevel.V5);
-        Change.Moment stamped = (isTagged && isPatch ? now.withNewTag() : now).noEarlierThan(
-                Math.max(petition.reservedMicros(), stamps.orElse(Stamps.NONE).known() + 1));
+        Change.Moment stamped = (isTagged && isPatch ? now.withNewTag() : now)
+                .noEarlierThan(Math.max(
+                        petition.reservedMicros(), stamps.orElse(Stamps.NONE).known() + 1));
         // Any other change draws on the loop's randomness.
         return setting.aside
                 .run(isPatch ? patchedBytes : 0, () -> change.applyTo(subject.key(), before, stamped))

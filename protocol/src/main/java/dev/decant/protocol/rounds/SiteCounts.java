@@ -138,13 +138,15 @@ public final class SiteCounts {
      * pass for new ones. The first exchange keeps a site that is cut off from ending two more epochs with each try.
      */
     CompletableFuture<Long> endEpochs(long least) {
-        return ballots.cluster().thenCombine(exchange().thenCompose(heard -> read()), Now::new).thenCompose(now -> {
-            long last = Math.max(least, epochIn(now) + 1);
-            return write(leastEpochOf(now.cluster.ownSite()), last + 1)
-                    .thenCompose(written -> exchange())
-                    .thenCompose(told -> now())
-                    .thenApply(known -> last);
-        });
+        return ballots.cluster()
+                .thenCombine(exchange().thenCompose(heard -> read()), Now::new)
+                .thenCompose(now -> {
+                    long last = Math.max(least, epochIn(now) + 1);
+                    return write(leastEpochOf(now.cluster.ownSite()), last + 1)
+                            .thenCompose(written -> exchange())
+                            .thenCompose(told -> now())
+                            .thenApply(known -> last);
+                });
     }
 
     private CompletableFuture<?> exchange() {

@@ -118,7 +118,8 @@ record Stamps(long known, long forgotten, long base, List<Open> open) {
                         made,
                         forgotten,
                         open.isEmpty() ? found : base,
-                        Stream.concat(open.stream(), Stream.of(new Open(made, isTagged ? tagIn(row, site) : 0))).toList())
+                        Stream.concat(open.stream(), Stream.of(new Open(made, isTagged ? tagIn(row, site) : 0)))
+                                .toList())
                 : new Stamps(Math.max(known, made), forgotten, base, open);
     }
 
@@ -151,6 +152,8 @@ record Stamps(long known, long forgotten, long base, List<Open> open) {
                 known,
                 forgotten,
                 base,
-                stamps.stream().map(it -> new Open(it, isTagged ? in.number() : 0)).toList());
+                stamps.stream()
+                        .map(it -> new Open(it, isTagged ? in.number() : 0))
+                        .toList());
     }
 }

@@ -1,11 +1,11 @@
 package dev.decant.protocol.row;
 
-import java.util.Objects;
-import java.util.List;
-import java.util.Collections;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -23,7 +23,12 @@ import java.util.TreeMap;
  *     this tells which of them the row has. No client sees it
  */
 public record Amendments(
-        Version turn, byte[] base, Deadline deadline, SortedMap<Integer, Long> seen, PatchedFields fields, SortedMap<Integer, Long> patchTags) {
+        Version turn,
+        byte[] base,
+        Deadline deadline,
+        SortedMap<Integer, Long> seen,
+        PatchedFields fields,
+        SortedMap<Integer, Long> patchTags) {
     public static final Version NO_TURN = new Version(0, 0);
 
     private static final int DEADLINE_AT = 2 * Long.BYTES;
@@ -82,7 +87,10 @@ public record Amendments(
     }
 
     static DocumentVersion versionIn(Version root, ByteBuffer in) {
-        return new DocumentVersion(root, new Version(in.getLong(), in.getLong()), bySite(in.position(SEEN_AT)).tailMap(0));
+        return new DocumentVersion(
+                root,
+                new Version(in.getLong(), in.getLong()),
+                bySite(in.position(SEEN_AT)).tailMap(0));
     }
 
     /** Reads only that part of the bytes. It is 0 if the site's last patch has none. */
@@ -121,7 +129,10 @@ public record Amendments(
 
     byte[] toBytes() {
         int entries = seen.size() + patchTags.size();
-        int size = 36 + base.length + SITE_AND_NUMBER_BYTES * entries + fields.bytes().remaining();
+        int size = 36
+                + base.length
+                + SITE_AND_NUMBER_BYTES * entries
+                + fields.bytes().remaining();
         ByteBuffer out = ByteBuffer.allocate(size).putLong(turn.micros()).putLong(turn.tag());
         out.putInt(deadline.site).putLong(deadline.count).putInt(entries);
         seen.forEach((site, micros) -> out.putInt(site).putLong(micros));

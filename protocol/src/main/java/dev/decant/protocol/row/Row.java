@@ -186,7 +186,10 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
             return this;
         }
         Amendments old = amendments();
-        return amended(key, version(), new Amendments(old.turn(), old.base(), deadline, old.seen(), old.fields(), old.patchTags()));
+        return amended(
+                key,
+                version(),
+                new Amendments(old.turn(), old.base(), deadline, old.seen(), old.fields(), old.patchTags()));
     }
 
     /** The text of the last put, without the patches since. Empty after a delete. */

@@ -102,7 +102,8 @@ class RowMergeTest {
                                     random.nextInt(2),
                                     random.nextInt(2),
                                     "f" + random.nextInt(2),
-                                    1 + random.nextInt(3), random.nextInt(3));
+                                    1 + random.nextInt(3),
+                                    random.nextInt(3));
                     };
             return random.nextInt(4) == 0 ? row.merge(Row.claiming(KEY, 8 + random.nextInt(6))) : row;
         });
@@ -122,7 +123,7 @@ class RowMergeTest {
                         Amendments.Deadline.NONE,
                         new TreeMap<>(Map.of(site, micros)),
                         PatchedFields.of(Map.of(name, new Amendments.Field(micros, site, bytes("1")))),
- new TreeMap<>(tag == 0 ? Map.of() : Map.of(site, tag))));
+                        new TreeMap<>(tag == 0 ? Map.of() : Map.of(site, tag))));
     }
 
     private static byte[] bytes(String text) {

@@ -1,6 +1,5 @@
 package dev.decant.sim.nodes;
 
-import dev.decant.store.format.Holder;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +28,7 @@ import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.catalog.StoreClient;
 import dev.decant.store.format.Charter;
 import dev.decant.store.format.Group;
+import dev.decant.store.format.Holder;
 import dev.decant.store.format.NodeRef;
 import dev.decant.store.format.Shard;
 import dev.decant.store.format.Standing;

@@ -1,12 +1,12 @@
 package dev.decant.store.call;
 
-import dev.decant.store.format.Term;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Version;
 import dev.decant.store.call.Call.Callee;
 import dev.decant.store.call.Call.Nothing;
 import dev.decant.store.format.Tag;
+import dev.decant.store.format.Term;
 import dev.decant.store.port.Network.Lane;
 import java.nio.ByteBuffer;
 import java.time.Duration;

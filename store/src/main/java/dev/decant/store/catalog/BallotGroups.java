@@ -1,6 +1,5 @@
 package dev.decant.store.catalog;
 
-import java.time.Duration;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.BallotStore;
@@ -19,6 +18,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.quorum.QuorumRows;
 import dev.decant.store.quorum.Quorums;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -217,7 +217,8 @@ final class BallotGroups implements BallotStore {
                                 .call(
                                         it.from(),
                                         BallotCalls.FILE,
-                                        new BallotCalls.Ballots(List.of(losses), it.voice().terms()),
+                                        new BallotCalls.Ballots(
+                                                List.of(losses), it.voice().terms()),
                                         callTimeout))
                 .thenAccept(filed -> {});
     }

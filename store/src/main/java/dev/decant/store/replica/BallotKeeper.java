@@ -1,6 +1,5 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.format.Term;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.Safeguard;
@@ -15,6 +14,7 @@ import dev.decant.store.call.BallotCalls;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.Term;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.replica.PendingRows.Place;
 import java.util.ArrayList;
@@ -66,7 +66,8 @@ final class BallotKeeper {
         handlers.on(BallotCalls.FINISH, (site, finished) -> finish(finished.leaves()));
         handlers.on(
                 BallotCalls.FILE,
-                (site, filed) -> merge(WriteQueue.Kind.CLIENT, filed.rows(), filed.terms()).thenApply(done -> Call.NOTHING));
+                (site, filed) -> merge(WriteQueue.Kind.CLIENT, filed.rows(), filed.terms())
+                        .thenApply(done -> Call.NOTHING));
         handlers.on(BallotCalls.LOOK, (site, look) -> look(look.keys()));
         handlers.on(BallotCalls.SWEEP, (site, sweep) -> sweep(sweep));
     }
@@ -161,10 +162,7 @@ final class BallotKeeper {
                 .allMatch(it -> it.key().equals(BallotCalls.EPOCHS) || it.key().equals(BallotCalls.LOSSES));
         return core.queue()
                 .submitInParts(
-                        kind,
-                        Rows.places(shard, rows),
-                        isOfEpochs ? 0 : Rows.weight(rows),
-                        (commit, from, to) -> {
+                        kind, Rows.places(shard, rows), isOfEpochs ? 0 : Rows.weight(rows), (commit, from, to) -> {
                             requireNoJoinSince(terms, commit);
                             rows.subList(from, to).forEach(row -> commit.write(shard, row, Origin.REPEATED));
                         });

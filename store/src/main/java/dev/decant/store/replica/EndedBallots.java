@@ -1,17 +1,17 @@
 package dev.decant.store.replica;
 
-import dev.decant.store.call.Call;
-import dev.decant.store.call.Answer;
-import java.time.Duration;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Row;
 import dev.decant.protocol.support.Async;
+import dev.decant.store.call.Answer;
 import dev.decant.store.call.BallotCalls;
+import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.call.ReplicaCalls.Epoch;
 import dev.decant.store.quorum.Quorums;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +79,8 @@ final class EndedBallots {
         return reminding.compute(
                 ballotGroup,
                 (same, last) -> last == null || last.isDone()
-                        ? call(ballotGroup, BallotCalls.FILE, new BallotCalls.Ballots(List.of(loss))).thenAccept(quorum -> {})
+                        ? call(ballotGroup, BallotCalls.FILE, new BallotCalls.Ballots(List.of(loss)))
+                                .thenAccept(quorum -> {})
                         : last);
     }
 
