@@ -42,6 +42,11 @@ public interface ProtocolLimits {
         return Duration.ofSeconds(3);
     }
 
+    /** For so long a server may put off applying an announcement, while it loads such tables and warms their new storages. */
+    default Duration loadAheadFor() {
+        return Duration.ofMillis(30);
+    }
+
     /** At most so many at each heartbeat, which is one statement. */
     default int reloadsAtOnce() {
         return 32;

@@ -229,7 +229,8 @@ public final class ServerLease {
     private CompletableFuture<Void> applyNewEntries(String log) {
         return invalidations
                 .after(appliedOf(log), log)
-                .thenAccept(entries -> entries.forEach(it -> apply(log, it.number(), Optional.of(it.tables()))));
+                .thenAccept(
+                        entries -> entries.forEach(it -> apply(log, it.number(), Optional.of(it.tables()), Map.of())));
     }
 
     private CompletableFuture<Void> applyUpTo(MetadataRow head) {
@@ -237,15 +238,17 @@ public final class ServerLease {
                 ? Async.done()
                 : invalidations
                         .since(appliedOf(head.key()), head)
-                        .thenAccept(tables -> apply(head.key(), head.stamp(), tables));
+                        .thenCompose(tables -> cache.loadAhead(tables.orElse(List.of()))
+                                .thenAccept(ahead -> apply(head.key(), head.stamp(), tables, ahead)));
     }
 
-    private void apply(String log, long upTo, Optional<Collection<String>> tables) {
+    private void apply(
+            String log, long upTo, Optional<Collection<String>> tables, Map<String, ViewCache.Successor> ahead) {
         if (upTo <= appliedOf(log)) {
             return;
         }
         if (tables.isPresent()) {
-            tables.get().forEach(cache::markStale);
+            tables.get().stream().distinct().forEach(table -> cache.replace(table, ahead.get(table)));
         } else if (Safeguard.FLUSH_AT_GAP.holds()) {
             cache.markAllStale("a gap in the log of " + log);
         }

@@ -10,15 +10,20 @@ import dev.decant.protocol.port.EventListener;
 import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A server's views of the tables that it has used. Worth nothing without the {@link ServerLease}. */
 public final class ViewCache {
@@ -37,6 +42,9 @@ public final class ViewCache {
         }
     }
 
+    /** A load that began after an announcement was read. It can take the place of that entry, unless that has gone stale meanwhile: the load may be older than the reason. */
+    record Successor(Entry of, Entry next) {}
+
     private final ProtocolLoop loop;
     private final String site;
     private final Catalog catalog;
@@ -49,8 +57,7 @@ public final class ViewCache {
     /** The tables that were cached until an announcement, and when that came, the earliest first. */
     private final Map<String, Long> announcedAt = new LinkedHashMap<>();
 
-    /** The stale entries of tables that requests have used lately. */
-    private final Map<String, Entry> inDemand = new LinkedHashMap<>();
+    private final BusyKeys busyKeys;
 
     public ViewCache(Ports ports, String site, Catalog catalog, ProtocolLimits limits) {
         this.site = site;
@@ -58,6 +65,7 @@ public final class ViewCache {
         this.catalog = catalog;
         this.metadata = ports.metadata();
         this.limits = limits;
+        this.busyKeys = new BusyKeys(ports.rows());
         this.events = ports.events();
         this.reloading = new PeriodicTask(ports, limits::heartbeat, this::reloadSome);
     }
@@ -70,6 +78,11 @@ public final class ViewCache {
         Entry entry = loaded(table);
         entry.usedAt = OptionalLong.of(loop.nanos());
         return entry;
+    }
+
+    /** A request has used this key. */
+    public void noteUse(String table, Key key) {
+        busyKeys.note(table, key);
     }
 
     private Entry loaded(String table) {
@@ -104,6 +117,57 @@ public final class ViewCache {
         }
     }
 
+    /**
+     * To be called once an announcement has been read, and before it counts as applied. It loads the next views of the tables that are
+     * in demand, while requests go on with the present ones. Else each of a move's announcements would stop its table's requests on
+     * every server, for a read of the catalog. It ends soon whatever happens, and never fails.
+     */
+    CompletableFuture<Map<String, Successor>> loadAhead(Collection<String> tables) {
+        Map<String, Successor> successors = new LinkedHashMap<>();
+        metadata.together(() -> tables.stream().distinct().forEach(table -> {
+            Entry entry = entries.get(table);
+            if (entry != null && isInDemand(entry) && successors.size() < limits.reloadsAtOnce()) {
+                successors.put(table, new Successor(entry, begin(table, new Entry())));
+            }
+        }));
+        if (successors.isEmpty()) {
+            return CompletableFuture.completedFuture(successors);
+        }
+        CompletableFuture<Map<String, Successor>> ready = new CompletableFuture<>();
+        Map<String, Set<Key>> keys = busyKeys.of(successors.keySet());
+        CompletableFuture<?> warmed = Async.map(
+                List.copyOf(successors.entrySet()),
+                it -> Async.bestEffort(it.getValue()
+                        .next
+                        .view
+                        .thenCompose(view -> busyKeys.warm(
+                                keys.getOrDefault(it.getKey(), Collections.emptySet()),
+                                it.getValue().of.view.join(),
+                                view,
+                                () -> !ready.isDone()))));
+        Async.whenEnded(warmed, (done, failure) -> ready.complete(successors));
+        loop.after(limits.loadAheadFor(), () -> ready.complete(successors));
+        return ready;
+    }
+
+    private boolean isInDemand(Entry entry) {
+        return entry.view.isDone()
+                && entry.usedAt.isPresent()
+                && loop.nanos() - entry.usedAt.getAsLong()
+                        < limits.inDemandFor().toNanos();
+    }
+
+    /** Applies an announcement. The successor is the one that {@link #loadAhead} gave for that very announcement, if any. */
+    void replace(String table, @Nullable Successor successor) {
+        if (successor == null || !successor.of.equals(entries.get(table)) || successor.next.stale) {
+            markStale(table);
+            return;
+        }
+        forget(table, successor.of);
+        successor.next.usedAt = successor.of.usedAt;
+        entries.put(table, successor.next);
+    }
+
     /** The table is loaded again later, so that a batch of moves never holds up a lease. */
     public void markStale(String table) {
         Entry entry = entries.get(table);
@@ -120,25 +184,6 @@ public final class ViewCache {
             }
         }
         forget(table, entry);
-        if (entry.usedAt.isPresent()
-                && loop.nanos() - entry.usedAt.getAsLong()
-                        < limits.inDemandFor().toNanos()
-                && inDemand.size() < limits.reloadsAtOnce()) {
-            if (inDemand.isEmpty()) {
-                loop.execute(() -> metadata.together(this::reloadThoseInDemand));
-            }
-            inDemand.put(table, entry);
-        }
-    }
-
-    /** A move announces its table four times, and each would else keep a request waiting on every server. */
-    private void reloadThoseInDemand() {
-        inDemand.forEach((table, stale) -> {
-            if (!entries.containsKey(table)) {
-                load(table).usedAt = stale.usedAt;
-            }
-        });
-        inDemand.clear();
     }
 
     void markAllStale(String why) {
@@ -170,6 +215,10 @@ public final class ViewCache {
         }
         Entry entry = new Entry();
         entries.put(table, entry);
+        return begin(table, entry);
+    }
+
+    private Entry begin(String table, Entry entry) {
         Async.whenEnded(catalog.load(table).thenApply(facts -> viewOf(facts, entry)), (view, failure) -> {
             // That a table is not there is never kept: it is usable as soon as its promotion can be read.
             if (failure != null || view.live().isEmpty()) {
