@@ -12,6 +12,7 @@ public final class BatchingDelay {
     private static final int FEW = 4;
     private static final int MANY = 64;
     private static final int BATCHES_A_STEP = 6;
+    private static final int NODE_CALLS_A_BATCH = 8;
     private static final int CHORES_A_PERIOD = 16;
 
     private final Supplier<Duration> longest;
@@ -42,6 +43,11 @@ public final class BatchingDelay {
     /** The period of a chore that each table has. It grows with their number, so that all of them together do it no more often. */
     public Duration shareOut(Duration period) {
         return period.multipliedBy(Math.max(1, size / CHORES_A_PERIOD));
+    }
+
+    /** The same for calls to the tables' nodes, of which a step makes several in a row. */
+    public Duration gatherForNodes() {
+        return gather().dividedBy(NODE_CALLS_A_BATCH);
     }
 
     /** How long to gather: not at all among few, and longest among many. */

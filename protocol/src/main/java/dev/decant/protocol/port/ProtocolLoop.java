@@ -25,9 +25,17 @@ public interface ProtocolLoop extends Executor {
         within(delay, task);
     }
 
-    /** Runs the task on the loop soon. The only method that other threads may call. */
+    /** Runs the task on the loop soon. Other threads may call only this and {@link #whenFree}. */
     @Override
     void execute(Runnable task);
+
+    /**
+     * The same for a short task that no client waits for. Such tasks keep their order among themselves, but all other work may go
+     * before them, so that many of them in a row delay no request.
+     */
+    default void whenFree(Runnable task) {
+        execute(task);
+    }
 
     /** Differs from run to run and from process to process: tags and ids come from it. */
     RandomGenerator random();

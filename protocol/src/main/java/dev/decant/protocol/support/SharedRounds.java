@@ -1,5 +1,6 @@
 package dev.decant.protocol.support;
 
+import java.util.concurrent.Executor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,12 +21,19 @@ public final class SharedRounds<K, I, R> {
     private record Round<I, R>(List<I> items, CompletableFuture<R> result) {}
 
     private final int mostItems;
+    private final Executor beginner;
     private final BiFunction<K, List<I>, CompletableFuture<R>> work;
 
     /** Has a key for as long as one of its rounds runs. */
     private final Map<K, Deque<Round<I, R>>> waiting = new HashMap<>();
 
     public SharedRounds(int mostItems, BiFunction<K, List<I>, CompletableFuture<R>> work) {
+        this(mostItems, Runnable::run, work);
+    }
+
+    /** @param beginner begins each round. If it does so a little later, those who ask until then share that round too */
+    public SharedRounds(int mostItems, Executor beginner, BiFunction<K, List<I>, CompletableFuture<R>> work) {
+        this.beginner = beginner;
         this.mostItems = mostItems;
         this.work = work;
     }
@@ -40,7 +48,7 @@ public final class SharedRounds<K, I, R> {
         round.items.add(item);
         if (isIdle) {
             Async.whenEnded(
-                    Async.repeatWhile(() -> !rounds.isEmpty(), () -> run(key, rounds.remove())),
+                    Async.repeatWhile(() -> !rounds.isEmpty(), () -> CompletableFuture.runAsync(() -> {}, beginner).thenCompose(due -> run(key, rounds.remove()))),
                     (idle, failure) -> waiting.remove(key));
         }
         return round.result;

@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.Unavailable;
@@ -240,6 +241,11 @@ public final class SimulatedNetwork {
             return WireCall.of(request);
         }
 
+        /** More than one if it is a bundle. */
+        public List<WireCall> calls() {
+            return WireCall.allIn(request);
+        }
+
         /** The keeper is given the sending of the answer, which it may put off or leave undone. */
         public void holdAnswer(Consumer<Runnable> keeper) {
             onAnswer = keeper;
@@ -329,7 +335,7 @@ public final class SimulatedNetwork {
                 return;
             }
             if (backend.trace().wantsEveryCall()) {
-                backend.trace().note(caller, () -> "      " + this + " -> " + call().answerIn(bytes));
+                backend.trace().note(caller, () -> "      " + this + " -> " + WireCall.read(request).answerIn(bytes));
             }
             caller.accept(() -> answer.complete(bytes));
         }
@@ -346,7 +352,7 @@ public final class SimulatedNetwork {
 
         @Override
         public String toString() {
-            return "to " + address + ": " + call();
+            return "to " + address + ": " + calls().stream().map(WireCall::toString).collect(Collectors.joining(" and "));
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.decant.sim.nodes;
 
+import dev.decant.store.call.BundleCalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.row.Key;
@@ -35,6 +36,7 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
             "call.LogCalls",
             "call.NodeCalls",
             "call.BallotCalls",
+"call.BundleCalls",
             "call.DeadlineCalls",
             "catalog.Lines",
             "replica.PeerCalls",
@@ -43,7 +45,20 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
 
     private static final Map<Integer, Call<?, ?>> KINDS = kinds();
 
+    /** A bundle reads as its first request, since all of them are of one kind. */
     static WireCall of(byte[] request) {
+        return allIn(request).get(0);
+    }
+
+    /** The requests of a bundle, or else the one. */
+    static List<WireCall> allIn(byte[] request) {
+        WireCall outer = read(request);
+        return outer.kind.equals(BundleCalls.BUNDLE)
+                ? ((BundleCalls.Bundle) outer.body()).requests().stream().map(WireCall::read).toList()
+                : List.of(outer);
+    }
+
+    static WireCall read(byte[] request) {
         ByteBuffer in = ByteBuffer.wrap(request);
         RequestHead head = Tagged.decodeHead(RequestHead.class, in);
         return new WireCall(head, requireNonNull(KINDS.get(head.code()), "a call of a class that is not listed"), in);

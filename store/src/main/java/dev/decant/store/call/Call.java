@@ -9,7 +9,11 @@ import dev.decant.store.port.Network;
  *     those of moves, and 80 to 99 {@link NodeCalls}
  */
 public record Call<Q extends Record, A extends Record>(
-        int code, String name, Callee callee, Network.Lane lane, Class<Q> request, Class<A> answer) {
+        int code, String name, Callee callee, Network.Lane lane, Class<Q> request, Class<A> answer, boolean mayBeBundled) {
+
+    public Call(int code, String name, Callee callee, Network.Lane lane, Class<Q> request, Class<A> answer) {
+        this(code, name, callee, lane, request, answer, false);
+    }
     public enum Callee {
         NODE,
         /** A replica whose disk is open, in one run from the request to the answer. */
@@ -25,6 +29,11 @@ public record Call<Q extends Record, A extends Record>(
 
     /** The same call, for a caller whose bytes belong in another lane. */
     public Call<Q, A> in(Network.Lane other) {
-        return new Call<>(code, name, callee, other, request, answer);
+        return new Call<>(code, name, callee, other, request, answer, mayBeBundled);
+    }
+
+    /** The same call, which movers and nodes may send in {@link Bundles}. Its answers must be small. */
+    public Call<Q, A> bundled() {
+        return new Call<>(code, name, callee, lane, request, answer, true);
     }
 }

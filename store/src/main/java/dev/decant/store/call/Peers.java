@@ -1,5 +1,6 @@
 package dev.decant.store.call;
 
+import java.util.function.Function;
 import dev.decant.protocol.level.Release;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
@@ -60,18 +61,28 @@ public final class Peers {
 
     public <Q extends Record, A extends Record> CompletableFuture<Answer<A>> call(
             Holder to, Call<Q, A> call, Q request, Duration timeout) {
+        return callBy(to, call, request, bytes -> carry(to.node(), call.lane(), bytes, timeout));
+    }
+
+    /** @param carrier takes the whole request to the node, and brings back the whole answer */
+    <Q extends Record, A extends Record> CompletableFuture<Answer<A>> callBy(
+            Holder to, Call<Q, A> call, Q request, Function<byte[], CompletableFuture<byte[]>> carrier) {
         return send(
                 to.node(),
                 Optional.of(to.id()),
                 call,
                 request,
-                timeout,
-                (head, body) -> new Answer<>(to, head.voice().orElseThrow(), body, head.isBusy()));
+                carrier,
+ (head, body) -> new Answer<>(to, head.voice().orElseThrow(), body, head.isBusy()));
     }
 
     public <Q extends Record, A extends Record> CompletableFuture<A> call(
             NodeRef to, Call<Q, A> call, Q request, Duration timeout) {
-        return send(to, Optional.empty(), call, request, timeout, (head, body) -> body);
+        return send(to, Optional.empty(), call, request, bytes -> carry(to, call.lane(), bytes, timeout), (head, body) -> body);
+    }
+
+    CompletableFuture<byte[]> carry(NodeRef to, Network.Lane lane, byte[] request, Duration timeout) {
+        return network.call(to.address(), !to.site().equals(site), lane, request, timeout);
     }
 
     /** For a node of which only the address is known. */
@@ -89,14 +100,14 @@ public final class Peers {
             Optional<ReplicaId> replica,
             Call<Q, A> call,
             Q request,
-            Duration timeout,
-            BiFunction<AnswerHead, A, R> result) {
+            Function<byte[], CompletableFuture<byte[]>> carrier,
+ BiFunction<AnswerHead, A, R> result) {
         Optional<Charter> known = charter.get();
         long cluster = known.isPresent() ? known.get().cluster() : 0;
         int floor = known.isPresent() ? known.get().floorFor(to.site(), site) : 0;
         byte[] bytes =
                 Tagged.encode(new RequestHead(call.code(), cluster, site, replica, floor, release.level()), request);
-        return network.call(to.address(), !to.site().equals(site), call.lane(), bytes, timeout)
+        return carrier.apply(bytes)
                 .handle((answer, failure) -> {
                     if (failure != null) {
                         throw new Unavailable(

@@ -31,11 +31,11 @@ public final class ReplicaCalls {
 
     /** The shards need not be filled. */
     public static final Call<AskMarks, Marks> MARKS =
-            new Call<>(4, "marks", Callee.VOTER, Lane.CLIENT, AskMarks.class, Marks.class);
+            new Call<>(4, "marks", Callee.VOTER, Lane.CLIENT, AskMarks.class, Marks.class).bundled();
 
     /** Answers once the replica's vector covers the one given, and refuses once its patience has run out. */
     public static final Call<Cover, Marks> COVER =
-            new Call<>(5, "cover", Callee.VOTER, Lane.STREAM, Cover.class, Marks.class);
+            new Call<>(5, "cover", Callee.VOTER, Lane.STREAM, Cover.class, Marks.class).bundled();
 
     /** The heads of those rows that only a fill has brought. It gives none unless a neighbour is known to have had the same fill. */
     public static final Call<Read, Found> FILLED_HEADS =

@@ -139,6 +139,7 @@ public final class StoreNode implements Network.Service {
             return CompletableFuture.completedFuture(Call.NOTHING);
         });
         transfers.serve(own);
+        new BundleDesk(ports.loop(), limits, dispatcher).serve(own);
         this.knocks = new Knocks(store, self);
         knocks.serve(own);
         this.rollCall = new RollCall(store, self, () -> List.copyOf(hosted.values()));

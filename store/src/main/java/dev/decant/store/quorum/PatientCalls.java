@@ -1,5 +1,9 @@
 package dev.decant.store.quorum;
 
+import dev.decant.store.call.Gathering;
+import dev.decant.protocol.level.FormatLevel;
+import dev.decant.protocol.level.ClusterLevel;
+import dev.decant.store.call.Bundles;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
@@ -44,6 +48,9 @@ public final class PatientCalls {
 
     private final ProtocolLoop loop;
     private final Peers peers;
+    private final Gathering gathering;
+    private final Bundles bundles;
+    private final ClusterLevel level;
     private final StoreLimits limits;
     private final Map<String, Lag> byNode = new HashMap<>();
 
@@ -52,13 +59,20 @@ public final class PatientCalls {
 
     private boolean outwaitsLags;
 
-    PatientCalls(ProtocolLoop loop, Peers peers, StoreLimits limits) {
+    PatientCalls(ProtocolLoop loop, Peers peers, StoreLimits limits, ClusterLevel level) {
+        this.level = level;
+        this.gathering = new Gathering(loop);
+ this.bundles = new Bundles(loop, gathering, peers);
         this.loop = loop;
         this.peers = peers;
         this.limits = limits;
     }
 
-    /** For movers and storage nodes. A server's calls keep their timeouts, since clients wait for them. */
+    public Gathering gathering() {
+        return gathering;
+    }
+
+    /** For movers and storage nodes. A server's calls keep their timeouts, and are not bundled, since clients wait for them. */
     public void outwaitLags() {
         outwaitsLags = true;
     }
@@ -66,6 +80,9 @@ public final class PatientCalls {
     /** @param timeout what the call may take without a lag */
     public <Q extends Record, A extends Record> CompletableFuture<Answer<A>> call(
             Holder to, Call<Q, A> call, Q request, Duration timeout) {
+        if (call.mayBeBundled() && outwaitsLags && to.site().equals(peers.site()) && level.hasReached(FormatLevel.V5)) {
+            return bundles.call(to, call, request, timeout);
+        }
         return call(to.node(), timeout, patience -> peers.call(to, call, request, patience));
     }
 

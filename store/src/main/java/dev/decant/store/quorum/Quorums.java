@@ -32,7 +32,7 @@ public final class Quorums {
         this.level = level;
         this.loop = loop;
         this.peers = peers;
-        this.patient = new PatientCalls(loop, peers, limits);
+        this.patient = new PatientCalls(loop, peers, limits, level);
         this.groups = groups;
         this.limits = limits;
         this.polling = new Polling(loop, groups, limits);
@@ -51,6 +51,10 @@ public final class Quorums {
 
     public ClusterLevel level() {
         return level;
+    }
+
+    public ProtocolLoop loop() {
+        return loop;
     }
 
     public Peers peers() {

@@ -40,8 +40,7 @@ public final class Barriers {
 
     private final Quorums quorums;
     private final StoreLimits limits;
-    private final SharedRounds<Link, Link, LogVector> vectors =
-            new SharedRounds<>(Integer.MAX_VALUE, (link, all) -> ask(link));
+    private final SharedRounds<Link, Link, LogVector> vectors;
     private final SharedRounds<Barrier, Barrier, Void> barriers =
             new SharedRounds<>(Integer.MAX_VALUE, (barrier, all) -> run(barrier));
 
@@ -59,6 +58,7 @@ public final class Barriers {
     public Barriers(Quorums quorums, StoreLimits limits) {
         this.quorums = quorums;
         this.limits = limits;
+        this.vectors = new SharedRounds<>(Integer.MAX_VALUE, quorums.patient().gathering(), (link, all) -> ask(link));
     }
 
     public CompletableFuture<Void> pass(long group, String from, String to) {

@@ -200,8 +200,7 @@ final class Carrier {
                         group.candidatesIn(bench.site()).stream()
                                 .filter(it -> !it.id().equals(run.self().id()))
                                 .toList(),
-                        neighbour -> bench.quorums()
-                                .peers()
+                        neighbour -> bench.quorums().patient()
                                 .call(
                                         neighbour,
                                         TransferCalls.RECEIPT,

@@ -46,8 +46,8 @@ public final class MarkReader {
     public MarkReader(Quorums quorums, StoreLimits limits) {
         this.quorums = quorums;
         this.calls = new SharedRounds<>(
-                SHARDS_PER_CALL,
-                (holder, shards) -> quorums.patient()
+                SHARDS_PER_CALL, quorums.patient().gathering(),
+ (holder, shards) -> quorums.patient()
                         .call(holder, TransferCalls.RECORDS, new AskMarks(shards), limits.callTimeout())
                         .thenApply(answer -> {
                             Map<Shard, ShardRecord> records = new HashMap<>();
@@ -58,11 +58,12 @@ public final class MarkReader {
 
     /** The replica need not vote. */
     public CompletableFuture<Answer<Mark>> of(Holder holder, Shard shard) {
+        // One answer may set off the next work of hundreds of moves, which must not all be done in one turn.
         return calls.join(holder, shard)
-                .thenApply(it -> new Answer<>(
+                .thenApplyAsync(it -> new Answer<>(
                         holder,
                         it.answer.voice(),
-                        new Mark(it.answer.body().vector(), requireNonNull(it.records.get(shard)))));
+                        new Mark(it.answer.body().vector(), requireNonNull(it.records.get(shard)))), quorums.loop()::whenFree);
     }
 
     /** Of a quorum that serves the shard. */

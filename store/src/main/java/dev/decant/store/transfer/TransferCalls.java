@@ -38,11 +38,11 @@ public final class TransferCalls {
 
     /** Fills a shard with nothing. */
     public static final Call<Open, Nothing> OPEN =
-            new Call<>(55, "open", Callee.VOTER, Lane.CLIENT, Open.class, Nothing.class);
+            new Call<>(55, "open", Callee.VOTER, Lane.CLIENT, Open.class, Nothing.class).bundled();
 
     public static final Call<Carry, Outcome> CARRY = errand(56, "carry", Lane.STREAM, Carry.class);
     public static final Call<Receipt, Nothing> RECEIPT =
-            new Call<>(57, "receipt", Callee.REPLICA, Lane.STREAM, Receipt.class, Nothing.class);
+            new Call<>(57, "receipt", Callee.REPLICA, Lane.STREAM, Receipt.class, Nothing.class).bundled();
 
     /** Seals the shard, carries from it, and deletes it. */
     public static final Call<Carry, Outcome> PURGE = errand(58, "purge", Lane.STREAM, Carry.class);
@@ -55,7 +55,7 @@ public final class TransferCalls {
 
     /** Like {@link ReplicaCalls#MARKS}, of a replica that need not vote. */
     public static final Call<ReplicaCalls.AskMarks, ReplicaCalls.Marks> RECORDS = new Call<>(
-            61, "records", Callee.REPLICA, Lane.CLIENT, ReplicaCalls.AskMarks.class, ReplicaCalls.Marks.class);
+            61, "records", Callee.REPLICA, Lane.CLIENT, ReplicaCalls.AskMarks.class, ReplicaCalls.Marks.class).bundled();
 
     public static final Call<ReplicaCalls.AskMarks, Sizes> SIZES =
             new Call<>(62, "sizes", Callee.VOTER, Lane.CLIENT, ReplicaCalls.AskMarks.class, Sizes.class);
@@ -81,12 +81,12 @@ public final class TransferCalls {
 
     /** Where a file had better be cut. It is only a hint. */
     public static final Call<AskTaken, Taken> TAKEN =
-            new Call<>(77, "taken", Callee.REPLICA, Lane.STREAM, AskTaken.class, Taken.class);
+            new Call<>(77, "taken", Callee.REPLICA, Lane.STREAM, AskTaken.class, Taken.class).bundled();
 
     private TransferCalls() {}
 
     static <Q extends Record> Call<Q, Outcome> errand(int code, String name, Lane lane, Class<Q> request) {
-        return new Call<>(code, name, Callee.REPLICA, lane, request, Outcome.class);
+        return new Call<>(code, name, Callee.REPLICA, lane, request, Outcome.class).bundled();
     }
 
     /**

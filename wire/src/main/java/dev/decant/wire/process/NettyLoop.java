@@ -27,6 +27,7 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
 
     private final NioEventLoopGroup group = new NioEventLoopGroup(1, new DefaultThreadFactory("loop", true));
     private final EventLoop thread = group.next();
+    private final SpareTurns spareTurns = new SpareTurns(thread);
     private final RandomGenerator random;
     private final Clock wall;
     /** By the wall clock, so that other processes have the same. */
@@ -129,6 +130,11 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
     @Override
     public void execute(Runnable task) {
         thread.execute(Bugs.guarded(task));
+    }
+
+    @Override
+    public void whenFree(Runnable task) {
+        spareTurns.add(Bugs.guarded(task));
     }
 
     @Override

@@ -1,0 +1,49 @@
+package dev.decant.store.call;
+
+import dev.decant.protocol.port.ProtocolLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Says when a shared call leaves: once the loop has done the work that was already due. A mover with many tables under way also waits a
+ * moment, and lets all its shared calls leave together. Otherwise moves that began a step together would drift apart with every answer.
+ */
+public final class Gathering implements Executor {
+
+    private final ProtocolLoop loop;
+    private final List<Runnable> waiting = new ArrayList<>();
+    private Supplier<Duration> delay = () -> Duration.ZERO;
+    private boolean isLeaving;
+
+    public Gathering(ProtocolLoop loop) {
+        this.loop = loop;
+    }
+
+    public void waitFor(Supplier<Duration> moment) {
+        delay = moment;
+    }
+
+    @Override
+    public void execute(Runnable departure) {
+        Duration moment = delay.get();
+        // A shared call that leaves may join a bundle, and does not wait a second time for that.
+        if (isLeaving || moment.isZero()) {
+            loop.whenFree(departure);
+            return;
+        }
+        if (waiting.isEmpty()) {
+            loop.after(moment, this::leave);
+        }
+        waiting.add(departure);
+    }
+
+    private void leave() {
+        loop.whenFree(() -> isLeaving = true);
+        waiting.forEach(loop::whenFree);
+        loop.whenFree(() -> isLeaving = false);
+        waiting.clear();
+    }
+}
