@@ -68,7 +68,13 @@ public final class GroupTidier {
         long run;
         long wholeAt;
         LogVector vector = LogVector.EMPTY;
-        boolean hasRestarted;
+        
+        /** The run of its last inventory to this mover, or 0. */
+        long latestRun;
+
+        /** Whether the catalog has a note of the last look at all its shards. */
+        boolean isNoted;
+
         boolean isSilent;
         int retiredSites;
 
@@ -101,6 +107,11 @@ public final class GroupTidier {
     private final StrayCopies strays;
     private final LostShards lost;
     private final StoreClient store;
+    private final TidyNotes notes;
+    
+    /** For each group whose notes have been read: the runs of its replicas when its last audit was asked for. */
+    private final Map<Long, List<Long>> audited = new HashMap<>();
+
     private final Map<ReplicaId, Seen> seen = new HashMap<>();
     private final Set<Purge> purging = new HashSet<>();
     private final Set<String> adopting = new HashSet<>();
@@ -117,6 +128,7 @@ public final class GroupTidier {
         this.strays = new StrayCopies(ports, settings, catalog, copies);
         this.lost = lost;
         this.store = copies.replicas().store();
+        this.notes = new TidyNotes(store);
     }
 
     /** Done once clients can read all that a quorum of each of the placement's groups had at the call. */
@@ -154,7 +166,7 @@ public final class GroupTidier {
                         GROUPS_AT_ONCE,
                         id -> copies.replicas()
                                 .group(id)
-                                .thenCompose(group -> group.isIn(settings.site()) ? tidy(group, round) : Async.done())
+                                .thenCompose(group -> group.isIn(settings.site()) ? recall(group).thenCompose(known -> tidy(group, round)) : Async.done())
                                 .handle((tidied, failure) -> failure != null && failures.add(failure))))
                 .thenCompose(
                         all -> failures.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failures.get(0)));
@@ -170,6 +182,62 @@ public final class GroupTidier {
                                 (one, other) -> one.isAbove(other) ? one : other)));
     }
 
+    /** A mover that goes on from the notes does just what their writer would, had it been paused since. */
+    private CompletableFuture<Void> recall(Group group) {
+        if (audited.containsKey(group.id())) {
+            return Async.done();
+        }
+        return notes.read(group.id()).thenAccept(found -> {
+            if (audited.putIfAbsent(group.id(), found.auditedRuns()) == null) {
+                found.looks().forEach(look -> seen.putIfAbsent(look.replica(), recalled(look)));
+            }
+        });
+    }
+
+    private Seen recalled(TidyNotes.Look look) {
+        Seen last = new Seen();
+        long ageMicros = store.micros() - look.wholeMicros();
+        // A note from the future must not put the next look at all shards off for ever.
+        if (ageMicros >= 0 && ageMicros / 1000 < settings.limits().fullRepairRest().toMillis()) {
+            last.run = look.run();
+            last.vector = look.vector();
+            last.retiredSites = look.retiredSites();
+            last.wholeAt = ports.loop().nanos() - ageMicros * 1000;
+            last.isNoted = true;
+        }
+        return last;
+    }
+
+    private void noteIfSettled(Holder holder) {
+        Seen last = seenOf(holder);
+        if (last.isNoted
+                || !last.pending.isEmpty()
+                || !notes.mayWrite()
+                || purging.stream().anyMatch(it -> it.replica.equals(holder.id()))) {
+            return;
+        }
+        last.isNoted = true;
+        long wholeMicros = store.micros() - (ports.loop().nanos() - last.wholeAt) / 1000;
+        Async.detach(notes.write(new TidyNotes.Look(holder.id(), last.run, last.vector, last.retiredSites, wholeMicros))
+                .whenComplete((written, failure) -> last.isNoted &= failure == null));
+    }
+
+    /** Two replicas that have started anew since the last audit may have lost a shard that the third never had. */
+    private void auditIfRestarted(Group group, List<Holder> holders) {
+        List<Long> before = audited.getOrDefault(group.id(), List.of());
+        List<Long> runs = holders.stream()
+                .map(it -> seenOf(it).latestRun)
+                .filter(run -> run != 0)
+                .toList();
+        long restarted = runs.stream().filter(run -> !before.contains(run)).count();
+        // An earlier mover may have seen a replica restart that has not answered this one yet.
+        long unseen = holders.size() - runs.size();
+        if (restarted > 0 && runs.size() >= group.quorum() && restarted + unseen >= group.quorum()) {
+            audited.put(group.id(), runs);
+            lost.suspect(group.id(), () -> notes.mayWrite() ? notes.write(group.id(), new TidyNotes.Audit(runs)).thenApply(written -> true) : CompletableFuture.completedFuture(false));
+        }
+    }
+
     private CompletableFuture<Void> tidy(Group group, Round round) {
         List<Holder> holders = group.candidatesIn(settings.site());
         if (holders.size() < group.quorum()) {
@@ -181,14 +249,10 @@ public final class GroupTidier {
         List<Throwable> failures = new ArrayList<>();
         return Async.map(
                         holders,
-                        holder -> tidy(holder, round, facts)
-                                .handle((tidied, failure) -> failure != null && failures.add(failure)))
+                        holder -> tidy(holder, round, facts).thenRun(() -> noteIfSettled(holder)).handle((tidied, failure) -> failure != null && failures.add(failure)))
                 .thenCompose(all -> {
                     failures.forEach(failure -> PeriodicTask.reportIfBug(ports, Group.nameOf(group.id()), failure));
-                    if (holders.stream().filter(it -> seenOf(it).hasRestarted).count() >= group.quorum()) {
-                        holders.forEach(it -> seenOf(it).hasRestarted = false);
-                        lost.suspect(group.id());
-                    }
+                    auditIfRestarted(group, holders);
                     return holders.size() - failures.size() >= group.quorum()
                             ? Async.done()
                             : CompletableFuture.failedFuture(failures.get(0));
@@ -275,7 +339,8 @@ public final class GroupTidier {
                             page -> settle.apply(page.stream().filter(isDue))))
                     .thenCompose(all -> {
                         // The first page's vector holds for all.
-                        last.hasRestarted |= first.voice().run() != last.run;
+                        last.latestRun = first.voice().run();
+ last.isNoted &= !isWhole;
                         last.run = first.voice().run();
                         last.vector = first.body().vector();
                         last.wholeAt = isWhole ? now : last.wholeAt;

@@ -1,5 +1,7 @@
 package dev.decant.mover.groups;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.Supplier;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
@@ -51,6 +53,7 @@ public final class LostShards {
     private final PeriodicTask audits;
     private final Set<Long> suspects = new TreeSet<>();
 
+    private final Map<Long, Supplier<CompletableFuture<Boolean>>> unnoted = new TreeMap<>();
     private final Set<Shard> reported = new HashSet<>();
 
     /** The tables of which an audit has left something undone, and the groups that it was about. */
@@ -77,9 +80,27 @@ public final class LostShards {
         return audits;
     }
 
-    /** So many of the group's replicas have started anew that this site may have lost shards of it. */
-    void suspect(long group) {
+    /**
+     * So many of the group's replicas have started anew that this site may have lost shards of it.
+     *
+     * @param note is asked once that audit has left nothing undone, and again later until it says yes
+     */
+    void suspect(long group, Supplier<CompletableFuture<Boolean>> note) {
         suspects.add(group);
+        unnoted.put(group, note);
+    }
+
+    /** Only between audits, when all that is left of them is in these fields. */
+    private CompletableFuture<Void> noteThoseEnded() {
+        Set<Long> open = new TreeSet<>(suspects);
+        unfinished.values().forEach(open::addAll);
+        List<Long> ended = unnoted.keySet().stream()
+                .filter(group -> unlevelled.isEmpty() && !open.contains(group) && audits.isStarted())
+                .toList();
+        return Async.bestEffort(Async.map(ended, group -> {
+            Supplier<CompletableFuture<Boolean>> note = requireNonNull(unnoted.get(group));
+            return note.get().thenApply(isNoted -> isNoted && unnoted.remove(group, note));
+        }));
     }
 
     /** A copy may have come to be live only after the audit of its loss. */
@@ -115,7 +136,8 @@ public final class LostShards {
                     if (failure != null) {
                         suspects.addAll(groups);
                     }
-                });
+                })
+                .thenCompose(audited -> noteThoseEnded());
     }
 
     private CompletableFuture<Void> audit(String table, Set<Long> groups) {
