@@ -22,6 +22,9 @@ final class RocksDisk implements Disk {
     /** Looking up more keys than these would hold up the loop, even in memory. */
     private static final int MOST_KEYS_ON_THE_LOOP = 256;
 
+    /** The same for the catalog, whose large lookups no client waits for. */
+    private static final int MOST_LINES_ON_THE_LOOP = 8;
+
     /** With documents of 1 KB they take under a hundredth of the heap. */
     private static final int RECENT_KEYS =
             (int) Long.highestOneBit(Math.min(2048, Runtime.getRuntime().maxMemory() >> 17));
@@ -74,11 +77,12 @@ final class RocksDisk implements Disk {
         List<Optional<byte[]>> values = new ArrayList<>(keys.size());
         List<RecentValues.Entry> entries = new ArrayList<>();
         boolean isAnswered;
-        if (column == Column.ROWS && keys.size() <= MOST_KEYS_ON_THE_LOOP) {
+        boolean isFew = keys.size() <= (hasTables ? MOST_KEYS_ON_THE_LOOP : MOST_LINES_ON_THE_LOOP);
+        if (column == Column.ROWS && isFew) {
             keys.forEach(key -> entries.add(recent.lookUp(key)));
         }
         try {
-            isAnswered = keys.size() <= MOST_KEYS_ON_THE_LOOP
+            isAnswered = isFew
                     && database.use(rocks -> getFromMemory(rocks, column, keys, entries, values));
         } catch (DiskFailure failure) {
             return CompletableFuture.failedFuture(failure);

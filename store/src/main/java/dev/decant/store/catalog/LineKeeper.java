@@ -1,5 +1,8 @@
 package dev.decant.store.catalog;
 
+import java.util.function.Function;
+import java.util.Map;
+import dev.decant.store.format.Tagged;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -24,6 +27,7 @@ import java.util.stream.Collectors;
 /** A catalog replica's side of {@link CatalogStore}: it reads partitions, and forgets the rows that have ended or been erased. */
 public final class LineKeeper {
     private static final int MOST_FORGOTTEN = 1024;
+    private static final int FEW_READS = 12;
     private static final int ROWS_PER_SWEEP = 4096;
     private static final int ROW_OVERHEAD_BYTES = 32;
 
@@ -36,7 +40,11 @@ public final class LineKeeper {
     private Key swept;
     private boolean isForgetting;
 
-    private record Reading<T>(T found, List<RowHead> dead) {}
+    private record Reading<T>(T found, List<RowHead> dead) {
+        <R> Reading<R> map(Function<T, R> change) {
+            return new Reading<>(change.apply(found), dead);
+        }
+    }
 
     private interface Reader<T> {
         Reading<T> read(ReplicaSnapshot snapshot, long now, long longAgo);
@@ -55,31 +63,41 @@ public final class LineKeeper {
 
     public static void serve(LocalReplica replica, NodePorts ports, StoreLimits limits) {
         LineKeeper keeper = new LineKeeper(replica, ports, limits);
-        replica.handlers().on(Lines.READ, (site, reads) -> keeper.answer(reads));
+        replica.handlers().onEncoded(Lines.READ, (site, reads) -> keeper.answer(reads));
         replica.passOver(keeper::erasedAmong);
         keeper.sweepLater();
         LineWatchers.serve(replica, ports.loop());
     }
 
-    private CompletableFuture<Lines.Pages> answer(Lines.Reads asked) {
+    private CompletableFuture<Tagged.Encoded> answer(Lines.Reads asked) {
         List<Lines.Read> reads = asked.reads();
         long micros = ports.loop().wallMicros();
+        if (reads.size() > FEW_READS) {
+            // The tables of a batch are read once after each change. To keep their pages would only push out those of the leases.
+            return look(micros, (snapshot, now, longAgo) -> readAll(snapshot, asked, now, longAgo).map(LineKeeper::encoded));
+        }
         List<Lines.Page> known = new ArrayList<>();
         for (Lines.Read read : reads) {
             kept.find(read, micros).ifPresent(known::add);
         }
         if (known.size() == reads.size()) {
-            return CompletableFuture.completedFuture(new Lines.Pages(known));
+            return CompletableFuture.completedFuture(encoded(new Lines.Pages(known)));
         }
         List<KeptPages.Start> starts =
                 reads.stream().map(it -> kept.start(it, micros)).toList();
-        return look(micros, (snapshot, now, longAgo) -> readAll(snapshot, asked, now, longAgo))
+        return look(micros, (snapshot, now, longAgo) -> readAll(snapshot, asked, now, longAgo)
+                        .map(it -> Map.entry(it.pages(), encoded(it))))
                 .thenApply(found -> {
-                    for (int i = 0; i < found.pages().size(); i++) {
-                        kept.keep(reads.get(i), starts.get(i), found.pages().get(i));
+                    for (int i = 0; i < found.getKey().size(); i++) {
+                        kept.keep(reads.get(i), starts.get(i), found.getKey().get(i));
                     }
-                    return found;
+                    return found.getValue();
                 });
+    }
+
+    /** A full answer takes a millisecond or more, for which the loop must not keep the tables' clients waiting. */
+    private static Tagged.Encoded encoded(Lines.Pages pages) {
+        return new Tagged.Encoded(Tagged.encode(pages));
     }
 
     private <T> CompletableFuture<T> look(long now, Reader<T> reader) {

@@ -19,13 +19,21 @@ public final class Tagged {
         return ByteSink.gather(out -> RecordLayout.of(value.getClass()).write(out, value));
     }
 
+    /** A body that was encoded earlier, as by another thread. */
+    @SuppressWarnings("ArrayRecordComponent") // it is never compared
+    public record Encoded(byte[] bytes) {}
+
     /** A head behind its length, and then a body, whose type the head tells. */
     public static byte[] encode(Record head, Record body) {
         return ByteSink.gather(out -> {
             int start = out.begin();
             RecordLayout.of(head.getClass()).write(out, head);
             out.end(start);
-            RecordLayout.of(body.getClass()).write(out, body);
+            if (body instanceof Encoded encoded) {
+                out.raw(encoded.bytes);
+            } else {
+                RecordLayout.of(body.getClass()).write(out, body);
+            }
         });
     }
 
