@@ -68,7 +68,7 @@ public final class GroupTidier {
         long run;
         long wholeAt;
         LogVector vector = LogVector.EMPTY;
-        
+
         /** The run of its last inventory to this mover, or 0. */
         long latestRun;
 
@@ -108,7 +108,7 @@ public final class GroupTidier {
     private final LostShards lost;
     private final StoreClient store;
     private final TidyNotes notes;
-    
+
     /** For each group whose notes have been read: the runs of its replicas when its last audit was asked for. */
     private final Map<Long, List<Long>> audited = new HashMap<>();
 
@@ -166,7 +166,9 @@ public final class GroupTidier {
                         GROUPS_AT_ONCE,
                         id -> copies.replicas()
                                 .group(id)
-                                .thenCompose(group -> group.isIn(settings.site()) ? recall(group).thenCompose(known -> tidy(group, round)) : Async.done())
+                                .thenCompose(group -> group.isIn(settings.site())
+                                        ? recall(group).thenCompose(known -> tidy(group, round))
+                                        : Async.done())
                                 .handle((tidied, failure) -> failure != null && failures.add(failure))))
                 .thenCompose(
                         all -> failures.isEmpty() ? Async.done() : CompletableFuture.failedFuture(failures.get(0)));
@@ -198,7 +200,8 @@ public final class GroupTidier {
         Seen last = new Seen();
         long ageMicros = store.micros() - look.wholeMicros();
         // A note from the future must not put the next look at all shards off for ever.
-        if (ageMicros >= 0 && ageMicros / 1000 < settings.limits().fullRepairRest().toMillis()) {
+        if (ageMicros >= 0
+                && ageMicros / 1000 < settings.limits().fullRepairRest().toMillis()) {
             last.run = look.run();
             last.vector = look.vector();
             last.retiredSites = look.retiredSites();
@@ -234,7 +237,11 @@ public final class GroupTidier {
         long unseen = holders.size() - runs.size();
         if (restarted > 0 && runs.size() >= group.quorum() && restarted + unseen >= group.quorum()) {
             audited.put(group.id(), runs);
-            lost.suspect(group.id(), () -> notes.mayWrite() ? notes.write(group.id(), new TidyNotes.Audit(runs)).thenApply(written -> true) : CompletableFuture.completedFuture(false));
+            lost.suspect(
+                    group.id(),
+                    () -> notes.mayWrite()
+                            ? notes.write(group.id(), new TidyNotes.Audit(runs)).thenApply(written -> true)
+                            : CompletableFuture.completedFuture(false));
         }
     }
 
@@ -249,7 +256,9 @@ public final class GroupTidier {
         List<Throwable> failures = new ArrayList<>();
         return Async.map(
                         holders,
-                        holder -> tidy(holder, round, facts).thenRun(() -> noteIfSettled(holder)).handle((tidied, failure) -> failure != null && failures.add(failure)))
+                        holder -> tidy(holder, round, facts)
+                                .thenRun(() -> noteIfSettled(holder))
+                                .handle((tidied, failure) -> failure != null && failures.add(failure)))
                 .thenCompose(all -> {
                     failures.forEach(failure -> PeriodicTask.reportIfBug(ports, Group.nameOf(group.id()), failure));
                     auditIfRestarted(group, holders);
@@ -340,7 +349,7 @@ public final class GroupTidier {
                     .thenCompose(all -> {
                         // The first page's vector holds for all.
                         last.latestRun = first.voice().run();
- last.isNoted &= !isWhole;
+                        last.isNoted &= !isWhole;
                         last.run = first.voice().run();
                         last.vector = first.body().vector();
                         last.wholeAt = isWhole ? now : last.wholeAt;

@@ -26,6 +26,13 @@ public final class Async {
         return woken;
     }
 
+    /** Gives the value in a turn of its own, once the loop is free. */
+    public static <T> CompletableFuture<T> whenFree(ProtocolLoop loop, T value) {
+        CompletableFuture<T> later = new CompletableFuture<>();
+        loop.whenFree(() -> later.complete(value));
+        return later;
+    }
+
     /** Makes what the call throws a failure of its future. */
     public static <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> call) {
         try {

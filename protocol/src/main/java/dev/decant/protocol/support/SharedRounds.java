@@ -1,6 +1,5 @@
 package dev.decant.protocol.support;
 
-import java.util.concurrent.Executor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 
 /**
@@ -48,10 +48,17 @@ public final class SharedRounds<K, I, R> {
         round.items.add(item);
         if (isIdle) {
             Async.whenEnded(
-                    Async.repeatWhile(() -> !rounds.isEmpty(), () -> CompletableFuture.runAsync(() -> {}, beginner).thenCompose(due -> run(key, rounds.remove()))),
+                    Async.repeatWhile(
+                            () -> !rounds.isEmpty(), () -> due().thenCompose(due -> run(key, rounds.remove()))),
                     (idle, failure) -> waiting.remove(key));
         }
         return round.result;
+    }
+
+    private CompletableFuture<Void> due() {
+        CompletableFuture<Void> due = new CompletableFuture<>();
+        beginner.execute(() -> due.complete(null));
+        return due;
     }
 
     private CompletableFuture<?> run(K key, Round<I, R> round) {

@@ -1,6 +1,5 @@
 package dev.decant.sim.nodes;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.Unavailable;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All calls to storage nodes. They overtake each other, are lost either way, and may be served long after they failed. */
@@ -335,7 +335,11 @@ public final class SimulatedNetwork {
                 return;
             }
             if (backend.trace().wantsEveryCall()) {
-                backend.trace().note(caller, () -> "      " + this + " -> " + WireCall.read(request).answerIn(bytes));
+                backend.trace()
+                        .note(
+                                caller,
+                                () -> "      " + this + " -> "
+                                        + WireCall.read(request).answerIn(bytes));
             }
             caller.accept(() -> answer.complete(bytes));
         }
@@ -352,7 +356,8 @@ public final class SimulatedNetwork {
 
         @Override
         public String toString() {
-            return "to " + address + ": " + calls().stream().map(WireCall::toString).collect(Collectors.joining(" and "));
+            return "to " + address + ": "
+                    + calls().stream().map(WireCall::toString).collect(Collectors.joining(" and "));
         }
     }
 }

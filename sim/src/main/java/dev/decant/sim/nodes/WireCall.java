@@ -1,6 +1,5 @@
 package dev.decant.sim.nodes;
 
-import dev.decant.store.call.BundleCalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.row.Key;
@@ -8,6 +7,7 @@ import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Storage;
 import dev.decant.store.call.AnswerHead;
+import dev.decant.store.call.BundleCalls;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.ReplicaCalls;
 import dev.decant.store.call.RequestHead;
@@ -36,7 +36,7 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
             "call.LogCalls",
             "call.NodeCalls",
             "call.BallotCalls",
-"call.BundleCalls",
+            "call.BundleCalls",
             "call.DeadlineCalls",
             "catalog.Lines",
             "replica.PeerCalls",
@@ -54,7 +54,8 @@ public record WireCall(RequestHead head, Call<?, ?> kind, ByteBuffer encodedBody
     static List<WireCall> allIn(byte[] request) {
         WireCall outer = read(request);
         return outer.kind.equals(BundleCalls.BUNDLE)
-                ? ((BundleCalls.Bundle) outer.body()).requests().stream().map(WireCall::read).toList()
+                ? ((BundleCalls.Bundle) outer.body())
+                        .requests().stream().map(WireCall::read).toList()
                 : List.of(outer);
     }
 

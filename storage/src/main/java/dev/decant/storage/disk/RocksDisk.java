@@ -82,8 +82,7 @@ final class RocksDisk implements Disk {
             keys.forEach(key -> entries.add(recent.lookUp(key)));
         }
         try {
-            isAnswered = isFew
-                    && database.use(rocks -> getFromMemory(rocks, column, keys, entries, values));
+            isAnswered = isFew && database.use(rocks -> getFromMemory(rocks, column, keys, entries, values));
         } catch (DiskFailure failure) {
             return CompletableFuture.failedFuture(failure);
         }

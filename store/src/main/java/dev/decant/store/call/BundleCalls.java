@@ -28,7 +28,8 @@ public final class BundleCalls {
     public record Rest(@Tag(1) long ticket) {}
 
     /** @param ticket 0 if these are the last. Otherwise it belongs to this run of the node */
-    public record Answers(@Tag(1) List<Answered> answers, @Tag(2) long ticket) {}
+    public record Answers(
+            @Tag(1) List<Answered> answers, @Tag(2) long ticket) {}
 
     @SuppressWarnings("ArrayRecordComponent") // it is never compared
     public record Answered(@Tag(1) int index, @Tag(2) byte[] answer) {}

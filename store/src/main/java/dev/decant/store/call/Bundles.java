@@ -39,7 +39,7 @@ public final class Bundles {
     private final Map<Route, List<Part>> open = new HashMap<>();
 
     public Bundles(ProtocolLoop loop, Gathering gathering, Peers peers) {
- this.gathering = gathering;
+        this.gathering = gathering;
         this.loop = loop;
         this.peers = peers;
     }
@@ -49,7 +49,10 @@ public final class Bundles {
             Holder to, Call<Q, A> call, Q request, Duration timeout) {
         Route route = new Route(to.node(), call.code(), call.lane(), timeout);
         return peers.callBy(
-                to, call, request, bytes -> bytes.length > MOST_BYTES_EACH ? sendAlone(route, bytes) : add(route, bytes));
+                to,
+                call,
+                request,
+                bytes -> bytes.length > MOST_BYTES_EACH ? sendAlone(route, bytes) : add(route, bytes));
     }
 
     private CompletableFuture<byte[]> sendAlone(Route route, byte[] request) {
@@ -70,11 +73,12 @@ public final class Bundles {
         List<Part> parts = new ArrayList<>();
         open.put(route, parts);
         gathering.execute(() -> {
- open.remove(route, parts);
+            open.remove(route, parts);
             Async.whenEnded(Async.call(() -> send(route, parts)), (sent, failure) -> {
                 if (failure != null) {
                     // It comes after the answers that have arrived, so it only fails the others.
-                    loop.whenFree(() -> parts.forEach(it -> it.answer.completeExceptionally(withoutName(route, failure))));
+                    loop.whenFree(
+                            () -> parts.forEach(it -> it.answer.completeExceptionally(withoutName(route, failure))));
                 }
             });
         });

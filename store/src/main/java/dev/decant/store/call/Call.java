@@ -9,11 +9,18 @@ import dev.decant.store.port.Network;
  *     those of moves, and 80 to 99 {@link NodeCalls}
  */
 public record Call<Q extends Record, A extends Record>(
-        int code, String name, Callee callee, Network.Lane lane, Class<Q> request, Class<A> answer, boolean mayBeBundled) {
+        int code,
+        String name,
+        Callee callee,
+        Network.Lane lane,
+        Class<Q> request,
+        Class<A> answer,
+        boolean mayBeBundled) {
 
     public Call(int code, String name, Callee callee, Network.Lane lane, Class<Q> request, Class<A> answer) {
         this(code, name, callee, lane, request, answer, false);
     }
+
     public enum Callee {
         NODE,
         /** A replica whose disk is open, in one run from the request to the answer. */

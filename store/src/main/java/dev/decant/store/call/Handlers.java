@@ -31,7 +31,9 @@ public final class Handlers {
 
     /** For large answers, which the handler encodes beside the loop. */
     public <Q extends Record> void onEncoded(Call<Q, ?> call, Handler<Q, Tagged.Encoded> handler) {
-        on(new Call<>(call.code(), call.name(), call.callee(), call.lane(), call.request(), Tagged.Encoded.class), handler);
+        on(
+                new Call<>(call.code(), call.name(), call.callee(), call.lane(), call.request(), Tagged.Encoded.class),
+                handler);
     }
 
     public Bound<?, ?> find(int code) {

@@ -1,6 +1,5 @@
 package dev.decant.store.call;
 
-import java.util.function.Function;
 import dev.decant.protocol.level.Release;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Makes one call to one node. Every failure is an {@link Unavailable} that names the node. */
@@ -73,12 +73,18 @@ public final class Peers {
                 call,
                 request,
                 carrier,
- (head, body) -> new Answer<>(to, head.voice().orElseThrow(), body, head.isBusy()));
+                (head, body) -> new Answer<>(to, head.voice().orElseThrow(), body, head.isBusy()));
     }
 
     public <Q extends Record, A extends Record> CompletableFuture<A> call(
             NodeRef to, Call<Q, A> call, Q request, Duration timeout) {
-        return send(to, Optional.empty(), call, request, bytes -> carry(to, call.lane(), bytes, timeout), (head, body) -> body);
+        return send(
+                to,
+                Optional.empty(),
+                call,
+                request,
+                bytes -> carry(to, call.lane(), bytes, timeout),
+                (head, body) -> body);
     }
 
     CompletableFuture<byte[]> carry(NodeRef to, Network.Lane lane, byte[] request, Duration timeout) {
@@ -101,28 +107,24 @@ public final class Peers {
             Call<Q, A> call,
             Q request,
             Function<byte[], CompletableFuture<byte[]>> carrier,
- BiFunction<AnswerHead, A, R> result) {
+            BiFunction<AnswerHead, A, R> result) {
         Optional<Charter> known = charter.get();
         long cluster = known.isPresent() ? known.get().cluster() : 0;
         int floor = known.isPresent() ? known.get().floorFor(to.site(), site) : 0;
         byte[] bytes =
                 Tagged.encode(new RequestHead(call.code(), cluster, site, replica, floor, release.level()), request);
-        return carrier.apply(bytes)
-                .handle((answer, failure) -> {
-                    if (failure != null) {
-                        throw new Unavailable(
-                                "node " + to.name() + ": "
-                                        + Async.cause(failure).getMessage(),
-                                Async.cause(failure));
-                    }
-                    ByteBuffer in = ByteBuffer.wrap(answer);
-                    AnswerHead head = Tagged.decodeHead(AnswerHead.class, in);
-                    if (!head.refusal().isEmpty()) {
-                        throw new Unavailable(
-                                Reason.of(head.reason()), "node " + to.name() + ": " + head.refusal(), null);
-                    }
-                    onAnswer.accept(head);
-                    return result.apply(head, Tagged.decode(call.answer(), in));
-                });
+        return carrier.apply(bytes).handle((answer, failure) -> {
+            if (failure != null) {
+                throw new Unavailable(
+                        "node " + to.name() + ": " + Async.cause(failure).getMessage(), Async.cause(failure));
+            }
+            ByteBuffer in = ByteBuffer.wrap(answer);
+            AnswerHead head = Tagged.decodeHead(AnswerHead.class, in);
+            if (!head.refusal().isEmpty()) {
+                throw new Unavailable(Reason.of(head.reason()), "node " + to.name() + ": " + head.refusal(), null);
+            }
+            onAnswer.accept(head);
+            return result.apply(head, Tagged.decode(call.answer(), in));
+        });
     }
 }

@@ -1,8 +1,5 @@
 package dev.decant.store.catalog;
 
-import java.util.function.Function;
-import java.util.Map;
-import dev.decant.store.format.Tagged;
 import dev.decant.protocol.row.HashRange;
 import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Row;
@@ -10,6 +7,7 @@ import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Group;
 import dev.decant.store.format.Shard;
+import dev.decant.store.format.Tagged;
 import dev.decant.store.port.NodePorts;
 import dev.decant.store.port.StoreLimits;
 import dev.decant.store.replica.LocalReplica;
@@ -17,10 +15,12 @@ import dev.decant.store.replica.ReplicaSnapshot;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -73,8 +73,12 @@ public final class LineKeeper {
         List<Lines.Read> reads = asked.reads();
         long micros = ports.loop().wallMicros();
         if (reads.size() > FEW_READS) {
-            // The tables of a batch are read once after each change. To keep their pages would only push out those of the leases.
-            return look(micros, (snapshot, now, longAgo) -> readAll(snapshot, asked, now, longAgo).map(LineKeeper::encoded));
+            // The tables of a batch are read once after each change. To keep their pages would only push out those of
+            // the leases.
+            return look(
+                    micros,
+                    (snapshot, now, longAgo) ->
+                            readAll(snapshot, asked, now, longAgo).map(LineKeeper::encoded));
         }
         List<Lines.Page> known = new ArrayList<>();
         for (Lines.Read read : reads) {
@@ -85,8 +89,10 @@ public final class LineKeeper {
         }
         List<KeptPages.Start> starts =
                 reads.stream().map(it -> kept.start(it, micros)).toList();
-        return look(micros, (snapshot, now, longAgo) -> readAll(snapshot, asked, now, longAgo)
-                        .map(it -> Map.entry(it.pages(), encoded(it))))
+        return look(
+                        micros,
+                        (snapshot, now, longAgo) ->
+                                readAll(snapshot, asked, now, longAgo).map(it -> Map.entry(it.pages(), encoded(it))))
                 .thenApply(found -> {
                     for (int i = 0; i < found.getKey().size(); i++) {
                         kept.keep(reads.get(i), starts.get(i), found.getKey().get(i));

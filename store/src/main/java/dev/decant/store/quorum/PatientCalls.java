@@ -1,14 +1,14 @@
 package dev.decant.store.quorum;
 
-import dev.decant.store.call.Gathering;
-import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.level.ClusterLevel;
-import dev.decant.store.call.Bundles;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.store.call.Answer;
+import dev.decant.store.call.Bundles;
 import dev.decant.store.call.Call;
+import dev.decant.store.call.Gathering;
 import dev.decant.store.call.NodeCalls;
 import dev.decant.store.call.Peers;
 import dev.decant.store.format.Holder;
@@ -62,7 +62,7 @@ public final class PatientCalls {
     PatientCalls(ProtocolLoop loop, Peers peers, StoreLimits limits, ClusterLevel level) {
         this.level = level;
         this.gathering = new Gathering(loop);
- this.bundles = new Bundles(loop, gathering, peers);
+        this.bundles = new Bundles(loop, gathering, peers);
         this.loop = loop;
         this.peers = peers;
         this.limits = limits;

@@ -200,7 +200,8 @@ final class Carrier {
                         group.candidatesIn(bench.site()).stream()
                                 .filter(it -> !it.id().equals(run.self().id()))
                                 .toList(),
-                        neighbour -> bench.quorums().patient()
+                        neighbour -> bench.quorums()
+                                .patient()
                                 .call(
                                         neighbour,
                                         TransferCalls.RECEIPT,

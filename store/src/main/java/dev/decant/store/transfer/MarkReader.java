@@ -3,6 +3,7 @@ package dev.decant.store.transfer;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.SharedRounds;
 import dev.decant.store.call.Answer;
 import dev.decant.store.call.ReplicaCalls;
@@ -46,8 +47,9 @@ public final class MarkReader {
     public MarkReader(Quorums quorums, StoreLimits limits) {
         this.quorums = quorums;
         this.calls = new SharedRounds<>(
-                SHARDS_PER_CALL, quorums.patient().gathering(),
- (holder, shards) -> quorums.patient()
+                SHARDS_PER_CALL,
+                quorums.patient().gathering(),
+                (holder, shards) -> quorums.patient()
                         .call(holder, TransferCalls.RECORDS, new AskMarks(shards), limits.callTimeout())
                         .thenApply(answer -> {
                             Map<Shard, ShardRecord> records = new HashMap<>();
@@ -60,10 +62,11 @@ public final class MarkReader {
     public CompletableFuture<Answer<Mark>> of(Holder holder, Shard shard) {
         // One answer may set off the next work of hundreds of moves, which must not all be done in one turn.
         return calls.join(holder, shard)
-                .thenApplyAsync(it -> new Answer<>(
+                .thenCompose(it -> Async.whenFree(quorums.loop(), it))
+                .thenApply(it -> new Answer<>(
                         holder,
                         it.answer.voice(),
-                        new Mark(it.answer.body().vector(), requireNonNull(it.records.get(shard)))), quorums.loop()::whenFree);
+                        new Mark(it.answer.body().vector(), requireNonNull(it.records.get(shard)))));
     }
 
     /** Of a quorum that serves the shard. */

@@ -55,7 +55,8 @@ public final class TransferCalls {
 
     /** Like {@link ReplicaCalls#MARKS}, of a replica that need not vote. */
     public static final Call<ReplicaCalls.AskMarks, ReplicaCalls.Marks> RECORDS = new Call<>(
-            61, "records", Callee.REPLICA, Lane.CLIENT, ReplicaCalls.AskMarks.class, ReplicaCalls.Marks.class).bundled();
+                    61, "records", Callee.REPLICA, Lane.CLIENT, ReplicaCalls.AskMarks.class, ReplicaCalls.Marks.class)
+            .bundled();
 
     public static final Call<ReplicaCalls.AskMarks, Sizes> SIZES =
             new Call<>(62, "sizes", Callee.VOTER, Lane.CLIENT, ReplicaCalls.AskMarks.class, Sizes.class);

@@ -50,7 +50,8 @@ final class SpareTurns {
         isDue.set(false);
         if (!tasks.isEmpty() && !thread.isShuttingDown() && isDue.compareAndSet(false, true)) {
             dueSince = System.nanoTime();
-            // Netty would run a plain task in this same round. It takes up a scheduled one only after it has read the sockets.
+            // Netty would run a plain task in this same round. It takes up a scheduled one only after it has read the
+            // sockets.
             var unused = thread.schedule(slice, 0, TimeUnit.NANOSECONDS);
         }
     }
