@@ -10,7 +10,7 @@ import java.util.Arrays;
  * The machine's own count of the cores that this process may use, whoever used them: much of a request's cost is the
  * kernel's. What the host stole is part of {@code idle}. All zero where there is no such count.
  */
-record CpuTicks(int cores, long busy, long idle, long stolen) {
+record CpuTicks(int cores, long busy, long idle) {
     static CpuTicks now() {
         try {
             BigInteger allowed = Files.readAllLines(Path.of("/proc/self/status")).stream()
@@ -23,9 +23,9 @@ record CpuTicks(int cores, long busy, long idle, long stolen) {
                     .map(line -> line.split(" ", 10))
                     .filter(fields -> allowed.testBit(Integer.parseInt(fields[0].substring("cpu".length()))))
                     .map(CpuTicks::ofCore)
-                    .reduce(new CpuTicks(0, 0, 0, 0), CpuTicks::plus);
+                    .reduce(new CpuTicks(0, 0, 0), CpuTicks::plus);
         } catch (IOException notLinux) {
-            return new CpuTicks(0, 0, 0, 0);
+            return new CpuTicks(0, 0, 0);
         }
     }
 
@@ -33,16 +33,11 @@ record CpuTicks(int cores, long busy, long idle, long stolen) {
     private static CpuTicks ofCore(String[] fields) {
         long[] ticks = Arrays.stream(fields, 1, 9).mapToLong(Long::parseLong).toArray();
         long idle = ticks[3] + ticks[4] + ticks[7];
-        return new CpuTicks(1, Arrays.stream(ticks).sum() - idle, idle, ticks[7]);
+        return new CpuTicks(1, Arrays.stream(ticks).sum() - idle, idle);
     }
 
     private CpuTicks plus(CpuTicks other) {
-        return new CpuTicks(cores + other.cores, busy + other.busy, idle + other.idle, stolen + other.stolen);
-    }
-
-    /** How many times longer work took than it ran, as its core waited for the host's. At most twice. */
-    double stretchSince(CpuTicks before) {
-        return 1 + Math.min(1, Math.max(0, stolen - before.stolen) / (double) Math.max(1, busy - before.busy));
+        return new CpuTicks(cores + other.cores, busy + other.busy, idle + other.idle);
     }
 
     /** Without a count, the machine is taken to be half busy. */

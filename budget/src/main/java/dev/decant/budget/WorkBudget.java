@@ -5,15 +5,17 @@ import dev.decant.protocol.port.NodeLoad;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Bugs;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 
 /**
- * This node's one budget for all that is not a request: copies, digests, compaction, and reclaiming. It is
- * set by how busy the requests keep the machine, which is steady, and not by how long they take, which is not.
+ * This node's one budget for all that is not a request: copies, digests, compaction, and reclaiming. It begins
+ * at what the requests leave of the machine, and {@link Steering} raises or lowers that by what clients feel of the work.
  *
  * <p>A background thread calls {@link #pay} for each small piece of work, holding nothing that a request or a flush
  * could need: the call can last as long as a hold.
@@ -44,15 +46,20 @@ public class WorkBudget {
     /** The same for a node that was sized for only a part of its machine. Its neighbours' work uses the same disk and caches. */
     private static final double FEW_REQUESTS_IF_SHARED = 0.035;
 
-    /** A disk of a node's own delays only one of a write's three replicas at a time. */
-    private static final double LEAST_RESTRAINT_IF_ALONE = 0.7;
+    /** Fewer rows than these in a sample mean that there are hardly any clients, and too few to steer by. */
+    private static final int LEAST_REQUESTS = 25;
+
+    /** Less background work than this in a sample is not worth resting from. */
+    private static final long LITTLE_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final Duration FILLS_LINGER = Duration.ofSeconds(4);
-    private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
+    private static final Duration SAMPLE_EVERY = Duration.ofMillis(Rests.ROUND_MILLIS);
     private static final double WEIGHT_OF_A_SAMPLE = 0.1;
 
     private final IntSupplier ownCores;
     private final WorkQueue queue = new WorkQueue();
+    private final ClientSyncs clientSyncs = new ClientSyncs();
+    private final Steering steering = new Steering(System::currentTimeMillis);
     private final AtomicLong spentNanos = new AtomicLong();
     private final LongAdder requestCount = new LongAdder();
 
@@ -62,7 +69,8 @@ public class WorkBudget {
     private volatile long fillsUntil = sampledAt;
     private long sampledNanos;
     private long chargedNanos;
-    private double restraint = 1;
+    private volatile boolean hasClients;
+    private volatile boolean isSteering;
 
     // A share of the machine, averaged over some seconds.
     private double requests;
@@ -73,15 +81,63 @@ public class WorkBudget {
     }
 
     /** Until then, as while the node catches up, nothing waits. */
-    public void start() {
+    public void start(Executor loop) {
+        LoopProbe probe = new LoopProbe(loop, steering);
+        probe.start();
+        sampleSoon(Executors.newSingleThreadScheduledExecutor(Pools.named("background-budget")), probe);
+    }
+
+    /** At the end of each round of the {@link Rests}. */
+    private void sampleSoon(ScheduledExecutorService timer, LoopProbe probe) {
         long every = SAMPLE_EVERY.toMillis();
-        Executors.newSingleThreadScheduledExecutor(Pools.named("background-budget"))
-                .scheduleWithFixedDelay(Bugs.guarded(this::sample), every, every, TimeUnit.MILLISECONDS);
+        long wait = every + every / 2 - (System.currentTimeMillis() + every / 2) % every;
+        var unused = timer.schedule(
+                Bugs.guarded(() -> {
+                    sampleSoon(timer, probe);
+                    sample();
+                    probe.setOn(isSteering);
+                }),
+                wait,
+                TimeUnit.MILLISECONDS);
     }
 
     /** Waits for a turn, and pays for work that another thread does. */
     public void pay(WorkPriority priority, long cpuNanos) {
         queue.admit(priority, cpuNanos);
+        count(priority, cpuNanos);
+    }
+
+    void payForSlice(WorkPriority priority, long cpuNanos, long deadline) {
+        queue.admitSlice(priority, cpuNanos, deadline);
+        spentNanos.addAndGet(cpuNanos);
+    }
+
+    /** For work that is only {@linkplain #charge charged}, between two of its steps. */
+    public void awaitEndOfRest() {
+        queue.awaitEndOfRest();
+    }
+
+    public ClientSyncs clientSyncs() {
+        return clientSyncs;
+    }
+
+    public boolean hasClients() {
+        return hasClients;
+    }
+
+    /** A client's write has taken so long on this node. */
+    public void countWrite(long nanos) {
+        if (isSteering) {
+            steering.wrote(nanos);
+        }
+    }
+
+    /** What {@link Steering} multiplies the budget by. */
+    public double steeredPart() {
+        return steering.part();
+    }
+
+    private void count(WorkPriority priority, long cpuNanos) {
         spentNanos.addAndGet(cpuNanos);
         if (priority.isOfMove()) {
             fillsUntil = System.nanoTime() + FILLS_LINGER.toNanos();
@@ -102,11 +158,6 @@ public class WorkBudget {
     /** How many cores all background work may use. Infinite if the budget is lifted. */
     public synchronized double cores() {
         return share() < 1 ? ownCores.getAsInt() * share() : Double.POSITIVE_INFINITY;
-    }
-
-    /** Leaves this part, at most 1, of what the cores alone would allow. An operator's share stays as it is. */
-    public synchronized void restrainTo(double part) {
-        restraint = part;
     }
 
     /** All that has been paid for or charged since the start. */
@@ -149,11 +200,19 @@ public class WorkBudget {
         long spentSince = spentNanos.get() - sampledNanos;
         sampledNanos += spentSince;
         double spent = spentSince / machineNanos;
-        double most = (double) requestCount.sumThenReset() * MOST_NANOS_PER_REQUEST / machineNanos;
-        double taken = Math.min(most, now.busyShareSince(ticks) - spent) * now.stretchSince(ticks);
+        long counted = requestCount.sumThenReset();
+        double most = (double) counted * MOST_NANOS_PER_REQUEST / machineNanos;
+        double taken = Math.min(most, now.busyShareSince(ticks) - spent);
         requests += WEIGHT_OF_A_SAMPLE * (Math.min(1, taken) - requests);
         ticks = now;
-        queue.setCores(Math.max(cores() * LEAST_PART_LEFT, cores() - cores * chargedNanos / machineNanos));
+        boolean hadWork = spentSince > LITTLE_NANOS && !queue.isHeld();
+        steering.endRound(isSteering && hadWork, queue.hasDelayedAny());
+        hasClients = counted >= LEAST_REQUESTS;
+        isSteering = hasClients && hadWork && policy.sharePercent() == 0;
+        queue.setResting(isSteering);
+        double left = Math.max(cores() * LEAST_PART_LEFT, cores() - cores * chargedNanos / machineNanos);
+        // The budget is a mean over work and rests, or a busy node's moves would get less than their least share.
+        queue.setCores(isSteering ? left / (1 - Rests.PART_OF_THE_TIME) : left);
         chargedNanos = 0;
     }
 
@@ -161,12 +220,12 @@ public class WorkBudget {
         double taken = Math.max(0, requests);
         boolean isAlone = ownCores.getAsInt() >= ticks.cores();
         double few = isAlone ? FEW_REQUESTS : FEW_REQUESTS_IF_SHARED;
-        double part = Math.max(isAlone ? LEAST_RESTRAINT_IF_ALONE : 0, restraint);
+        double part = hasClients ? steering.part() : 1;
         return policy.sharePercent() > 0
                 ? policy.sharePercent() / 100.0
                 : Math.max(
                         Math.max(LEAST_SHARE, LEAST_CORES / ownCores.getAsInt()),
-                        part * (1 - taken) * few / (few + taken));
+                        (1 - taken) * Math.min(1, part * few / (few + taken)));
     }
 
     private static int percent(double share) {

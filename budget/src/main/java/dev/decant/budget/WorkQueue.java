@@ -4,13 +4,17 @@ import dev.decant.protocol.port.WorkPriority;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets threads go on one at a time, by priority, so that their work takes no more than so many cores. A thread pays for
- * the piece that it has just done, and the next one waits that long: so pieces come evenly, and never all at once.
+ * A node's one queue for background work. It lets threads go on one at a time, by priority, so that their work takes no more than so
+ * many cores. A thread pays for what it has just done, and the next one waits that long: so work comes evenly, and never all at once.
+ *
+ * <p>Threads of the idle class take its lock, and may then get no core. So whatever a loop calls takes none.
  */
 final class WorkQueue {
     /** A sleep always lasts too long, and so much of that is made up for. A quiet spell earns no more. */
@@ -19,45 +23,82 @@ final class WorkQueue {
     /** However dear one piece was, or however many went out of turn, the next waits no longer. */
     private static final long MOST_DEBT_NANOS = Duration.ofMillis(250).toNanos();
 
-    private record Waiter(WorkPriority priority, long arrival, Thread thread) {}
+    /** @param leavesBy only for a slice of a piece that has begun */
+    private record Waiter(WorkPriority priority, OptionalLong leavesBy, long arrival, Thread thread) {
+        /** A piece that has begun holds memory and a thread, so it goes before any new piece of a move but a small one. */
+        int rank() {
+            return leavesBy.isPresent()
+                    ? 2 * Math.min(priority.ordinal(), WorkPriority.SMALL.ordinal()) + 1
+                    : 2 * priority.ordinal();
+        }
+    }
 
     private final NavigableSet<Waiter> waiting =
-            new TreeSet<>(Comparator.comparing(Waiter::priority).thenComparingLong(Waiter::arrival));
+            new TreeSet<>(Comparator.comparingInt(Waiter::rank).thenComparingLong(Waiter::arrival));
 
-    private double cores = Double.POSITIVE_INFINITY;
+    private volatile double cores = Double.POSITIVE_INFINITY;
+    private volatile boolean takesRests;
+    private volatile int waiters;
+    private volatile @Nullable Waiter head;
+    private final AtomicBoolean hasDelayed = new AtomicBoolean();
     private long arrivals;
     private long nextTurn = System.nanoTime();
-    private long heldUntil = nextTurn;
+    private volatile long heldUntil = nextTurn;
 
-    synchronized void setCores(double allowed) {
+    void setCores(double allowed) {
         cores = allowed;
     }
 
-    /** Replaces the last hold. */
-    synchronized void holdFor(Duration time) {
-        heldUntil = System.nanoTime() + time.toNanos();
-        wake(first(System.nanoTime()));
+    /** Whether work that can wait stands still in each of the {@link Rests}. */
+    void setResting(boolean rests) {
+        takesRests = rests;
     }
 
-    synchronized boolean isHeld() {
+    /** Replaces the last hold. */
+    void holdFor(Duration time) {
+        heldUntil = System.nanoTime() + time.toNanos();
+        wake(head);
+    }
+
+    boolean isHeld() {
         return heldUntil - System.nanoTime() > 0;
     }
 
-    synchronized int waiting() {
-        return waiting.size();
+    /** Whether any work has had to wait for the cores since the last call. */
+    boolean hasDelayedAny() {
+        return hasDelayed.getAndSet(false);
+    }
+
+    int waiting() {
+        return waiters;
     }
 
     /** Returns when it is this thread's turn, or at once if it is interrupted. */
     void admit(WorkPriority priority, long costNanos) {
-        Waiter waiter = enter(priority);
+        await(enter(priority, OptionalLong.empty()), costNanos);
+    }
+
+    /** The same within a piece, but it returns by the deadline. In a hold it returns at once, so that the piece soon ends. */
+    void admitSlice(WorkPriority priority, long costNanos, long deadline) {
+        await(enter(priority, OptionalLong.of(deadline)), costNanos);
+    }
+
+    /** For work that is paced elsewhere. */
+    void awaitEndOfRest() {
+        LockSupport.parkNanos(restNanos());
+    }
+
+    private void await(Waiter waiter, long costNanos) {
         for (long wait = tryLeave(waiter, costNanos); wait > 0; wait = tryLeave(waiter, costNanos)) {
             LockSupport.parkNanos(wait);
         }
     }
 
-    private synchronized Waiter enter(WorkPriority priority) {
-        Waiter waiter = new Waiter(priority, arrivals++, Thread.currentThread());
+    private synchronized Waiter enter(WorkPriority priority, OptionalLong leavesBy) {
+        Waiter waiter = new Waiter(priority, leavesBy, arrivals++, Thread.currentThread());
         waiting.add(waiter);
+        waiters = waiting.size();
+        head = waiting.first();
         return waiter;
     }
 
@@ -65,8 +106,13 @@ final class WorkQueue {
     private synchronized long tryLeave(Waiter waiter, long costNanos) {
         long now = System.nanoTime();
         long wait = waiter.thread().isInterrupted() ? 0 : waitOf(waiter, now);
+        if (waiter.leavesBy().isPresent()) {
+            wait = isHeld() ? 0 : Math.min(wait, waiter.leavesBy().getAsLong() - now);
+        }
         if (wait <= 0) {
             waiting.remove(waiter);
+            waiters = waiting.size();
+            head = waiting.isEmpty() ? null : waiting.first();
             long owed = Math.max(-MOST_CREDIT_NANOS, nextTurn - now) + (long) (costNanos / cores);
             nextTurn = now + Math.min(owed, MOST_DEBT_NANOS);
             wake(first(now));
@@ -81,15 +127,33 @@ final class WorkQueue {
         if (waiter.priority() == WorkPriority.OVERDUE) {
             return 0;
         }
-        return waiter.equals(first(now)) ? nextTurn - now : MOST_DEBT_NANOS;
+        if (!waiter.equals(first(now))) {
+            return MOST_DEBT_NANOS;
+        }
+        if (nextTurn - now > 0) {
+            hasDelayed.set(true);
+        }
+        long rest = waiter.priority().canWait() ? restNanos() : 0;
+        return Math.max(nextTurn - now, rest);
+    }
+
+    private long restNanos() {
+        return takesRests ? 1_000_000 * Rests.millisLeftAt(System.currentTimeMillis()) : 0;
     }
 
     private boolean mayRun(Waiter waiter, long now) {
-        return now - heldUntil >= 0 || waiter.priority() == WorkPriority.HANDOVER;
+        return now - heldUntil >= 0
+                || waiter.priority() == WorkPriority.HANDOVER
+                || waiter.leavesBy().isPresent();
     }
 
     private @Nullable Waiter first(long now) {
-        return waiting.stream().filter(it -> mayRun(it, now)).findFirst().orElse(null);
+        for (Waiter waiter : waiting) {
+            if (mayRun(waiter, now)) {
+                return waiter;
+            }
+        }
+        return null;
     }
 
     private static void wake(@Nullable Waiter waiter) {

@@ -1,34 +1,30 @@
 package dev.decant.storage;
 
 import dev.decant.budget.WorkBudget;
-import dev.decant.protocol.port.ProtocolLoop;
+import dev.decant.protocol.port.WorkPriority;
 import dev.decant.storage.disk.CompactionBudget;
 import dev.decant.storage.disk.DiskActivity;
-import dev.decant.storage.work.SyncRestraint;
+import dev.decant.wire.process.Stalls;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /** Ties a node's disks to its budget: what they do for clients sets it, and their compaction obeys it. */
 final class NodeBudget implements DiskActivity, CompactionBudget {
-    private static final Duration SAMPLE_EVERY = Duration.ofMillis(500);
-
-    /** Less background work than this in a sample leaves it a quiet one. */
-    private static final long QUIET_NANOS = SAMPLE_EVERY.toNanos() / 100;
+    private static final long SLOW_SYNC_NANOS = 2_000_000;
 
     private final WorkBudget budget;
-    private final SyncRestraint restraint = new SyncRestraint();
+    private final Stalls stalls;
     private final Timer syncs;
     private final Counter fromMemory;
     private final Counter fromFiles;
     private final Counter ingestedAsFiles;
     private final Counter ingestedAsWrites;
-    private long spentNanos;
 
     NodeBudget(WorkBudget budget, MeterRegistry meters) {
         this.budget = budget;
+        stalls = new Stalls(meters);
         syncs = Timer.builder("decant.storage.sync")
                 .description("How long a synced write takes")
                 .register(meters);
@@ -44,18 +40,6 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
         ingestedAsWrites = ingested.withTag("as", "writes");
     }
 
-    void start(ProtocolLoop loop) {
-        budget.start();
-        sample(loop);
-    }
-
-    private void sample(ProtocolLoop loop) {
-        loop.inStep(SAMPLE_EVERY, () -> sample(loop));
-        long spent = budget.spentNanos() - spentNanos;
-        spentNanos += spent;
-        budget.restrainTo(restraint.sample(spent > QUIET_NANOS));
-    }
-
     @Override
     public void lookedUp(int rows, boolean wereInMemory) {
         budget.countRequests(rows);
@@ -68,11 +52,43 @@ final class NodeBudget implements DiskActivity, CompactionBudget {
     }
 
     @Override
-    public void synced(long nanos, boolean isForClients) {
-        syncs.record(nanos, TimeUnit.NANOSECONDS);
+    public void syncBegins(boolean isForClients) {
         if (isForClients) {
-            restraint.synced(nanos);
+            budget.clientSyncs().begin();
         }
+    }
+
+    @Override
+    public void syncEnded(long nanos, boolean isForClients) {
+        if (isForClients) {
+            budget.clientSyncs().end();
+        }
+        syncs.record(nanos, TimeUnit.NANOSECONDS);
+        // Half a millisecond is no stall for a sync.
+        if (isForClients && nanos > SLOW_SYNC_NANOS) {
+            stalls.record("writer", "sync", nanos);
+        }
+    }
+
+    @Override
+    public void heldWriter(String cause, long nanos) {
+        stalls.record("writer", cause, nanos);
+    }
+
+    @Override
+    public boolean hasClients() {
+        return budget.hasClients();
+    }
+
+    @Override
+    public void awaitDiskTurn(long nanos) {
+        budget.pay(WorkPriority.COMPACTION, nanos);
+        budget.clientSyncs().awaitGap();
+    }
+
+    @Override
+    public void awaitEndOfRest() {
+        budget.awaitEndOfRest();
     }
 
     @Override

@@ -99,7 +99,7 @@ final class StorageProcess {
                 StatusPort::isLocal);
         StorageGauges.register(meters, () -> report, disks, files, workers, budget);
         ReleaseGauges.register(meters, node.level());
-        loop.execute(() -> diskBudget.start(loop));
+        loop.execute(() -> budget.start(loop));
     }
 
     /** Returns once a signal has stopped the node. */

@@ -37,6 +37,9 @@ public interface ProtocolLoop extends Executor {
         execute(task);
     }
 
+    /** Says what the loop does from here on, for the metrics of its long turns. */
+    default void beginTurn(String cause) {}
+
     /** Differs from run to run and from process to process: tags and ids come from it. */
     RandomGenerator random();
 }

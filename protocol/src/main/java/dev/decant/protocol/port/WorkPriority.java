@@ -50,6 +50,11 @@ public enum WorkPriority implements Coded {
         return this == HANDOVER ? Optional.empty() : Optional.of(OVERDUE);
     }
 
+    /** Whether it gives way to clients. */
+    public boolean canWait() {
+        return this != OVERDUE && this != HANDOVER;
+    }
+
     public boolean isOfMove() {
         return this == SMALL || this == VERIFY || this == MOVE;
     }

@@ -9,6 +9,17 @@ public interface CompactionBudget {
         return false;
     }
 
+    /** Whether there are any to give way to. */
+    default boolean hasClients() {
+        return false;
+    }
+
+    /** Waits for the budget, for any hold, and for a gap between clients' syncs, before a step that takes the disk about so long. */
+    default void awaitDiskTurn(long nanos) {}
+
+    /** Background work rests for moments, so that the node can tell what it costs clients. */
+    default void awaitEndOfRest() {}
+
     /** May be infinite. */
     double cores();
 

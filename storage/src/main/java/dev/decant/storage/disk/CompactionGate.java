@@ -11,22 +11,24 @@ import org.rocksdb.TableFileCreationReason;
 
 /**
  * Has one database's compactions stand still, with all that they have done, while its flushes go on. RocksDB itself can only abort
- * them, or slow both. But a compaction's own thread tells of each file that it begins and each MiB that it writes, and holds no lock then.
+ * them, or slow both. But a compaction's own thread tells of each file that it begins and each part that it writes, and holds no lock then.
  */
 final class CompactionGate extends AbstractEventListener {
     /** Far more than are written at once. */
     private static final int KNOWN_FILES = 64;
 
+    private final CompactionBudget budget;
     private final Queue<String> outputs = new ArrayDeque<>();
     private boolean isShut;
     private boolean isOpenForGood;
     private int waiting;
 
-    CompactionGate() {
+    CompactionGate(CompactionBudget budget) {
         super(
                 EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED,
                 EnabledEventCallback.SHOULD_BE_NOTIFIED_ON_FILE_IO,
                 EnabledEventCallback.ON_FILE_RANGE_SYNC_FINISH);
+        this.budget = budget;
     }
 
     /** An abort waits for the compactions, so the gate must be open before it. */
@@ -62,10 +64,15 @@ final class CompactionGate extends AbstractEventListener {
     }
 
     @Override
-    public synchronized void onFileRangeSyncFinish(FileOperationInfo written) {
-        if (isShut && outputs.contains(written.getPath())) {
+    public void onFileRangeSyncFinish(FileOperationInfo written) {
+        if (isOutput(written.getPath())) {
+            budget.awaitEndOfRest();
             pass();
         }
+    }
+
+    private synchronized boolean isOutput(String path) {
+        return outputs.contains(path);
     }
 
     private synchronized void pass() {

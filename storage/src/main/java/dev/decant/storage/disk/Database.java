@@ -54,20 +54,25 @@ final class Database {
     private final AtomicInteger users = new AtomicInteger();
     private final CompletableFuture<DiskFailure> failure = new CompletableFuture<>();
     private final HungReads reads = new HungReads();
-    private final CompactionGate gate = new CompactionGate();
+    private final CompactionGate gate;
+    private final SlowDeletes deletes;
+    private final ObsoleteFiles obsolete;
     private final RecoveryVeto veto = new RecoveryVeto();
     private volatile boolean isClosed;
 
     Database(RocksEngine engine, Path folder, DiskProfile profile, boolean isNew) throws RocksDBException {
         this.folder = folder;
         this.profile = profile;
+        gate = new CompactionGate(engine.budget());
+        deletes = engine.deletes();
+        obsolete = new ObsoleteFiles(folder, deletes);
         options = engine.databaseOptions().setCreateIfMissing(isNew).setCreateMissingColumnFamilies(isNew);
         rowOptions = new Options(options, engine.optionsOf(Column.ROWS, profile));
         ownOptions = new Options(options, engine.ownOptions());
         hotOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.HOT));
         coldOptions = new Options(options, engine.optionsOf(Column.ROWS, DiskProfile.COLD));
         // Only now, so that files which are built outside the database tell it nothing.
-        options.setListeners(List.of(gate, veto));
+        options.setListeners(List.of(gate, veto, obsolete));
         List<ColumnFamilyDescriptor> columns = new ArrayList<>();
         columns.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, engine.ownOptions()));
         columns.add(new ColumnFamilyDescriptor("rows".getBytes(UTF_8), engine.optionsOf(Column.ROWS, profile)));
@@ -87,6 +92,10 @@ final class Database {
 
     CompactionGate gate() {
         return gate;
+    }
+
+    SlowDeletes deletes() {
+        return deletes;
     }
 
     Path folder() {
@@ -281,5 +290,6 @@ final class Database {
         options.close();
         gate.close();
         veto.close();
+        obsolete.close();
     }
 }

@@ -13,7 +13,13 @@ public interface DiskActivity {
     }
 
     /** @param isForClients whether it had rows of tables, and so is like those that clients wait for */
-    default void synced(long nanos, boolean isForClients) {}
+    default void syncBegins(boolean isForClients) {}
+
+    /** Also if it has failed. */
+    default void syncEnded(long nanos, boolean isForClients) {}
+
+    /** Something other than a sync, such as an ingest, has kept a database's writes waiting. */
+    default void heldWriter(String cause, long nanos) {}
 
     /** @param asFiles false if the rows went through the write-ahead log instead */
     default void ingested(long bytes, boolean asFiles) {}

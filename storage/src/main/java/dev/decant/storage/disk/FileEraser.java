@@ -64,6 +64,7 @@ final class FileEraser {
             rewritten = !free.isEmpty() && rewrite(free) ? free : List.of();
         }
         if (!rewritten.isEmpty() && areSuspectsGone()) {
+            database.deletes().dropAll();
             waiting.removeAll(rewritten);
             rewritten.forEach(it -> it.done.complete(null));
             rewritten = List.of();

@@ -1,5 +1,6 @@
 package dev.decant.storage.disk;
 
+import dev.decant.budget.Slices;
 import dev.decant.os.PageCache;
 import dev.decant.store.port.Image;
 import java.io.IOException;
@@ -16,8 +17,7 @@ final class ImageParts {
     /** Each fetch is a round trip, and a burst on the network that clients' calls queue behind. */
     private static final int FETCHED_BYTES = 512 << 10;
 
-    /** A client's sync waits for one write or read of this size. */
-    private static final int PART_BYTES = 128 << 10;
+    private static final int PART_BYTES = Slices.DISK_BYTES;
 
     /** The collector frees a direct buffer late or never, so each is used again. */
     private static final Deque<ByteBuffer> SPARE = new ConcurrentLinkedDeque<>();
@@ -34,6 +34,7 @@ final class ImageParts {
                 image.read(at, buffer.slice(0, fetched));
                 sum.update(buffer.slice(0, fetched));
                 for (int from = 0; from < fetched; from += PART_BYTES) {
+                    Slices.beforeDisk();
                     visitor.accept(buffer.slice(from, Math.min(PART_BYTES, fetched - from)));
                 }
             }
@@ -50,6 +51,7 @@ final class ImageParts {
             CRC32C sum = new CRC32C();
             for (long at = 0, size = in.size(); at < size; at += PART_BYTES) {
                 ByteBuffer part = buffer.slice(0, PART_BYTES);
+                Slices.beforeDisk();
                 in.read(part, at);
                 sum.update(part.flip());
             }

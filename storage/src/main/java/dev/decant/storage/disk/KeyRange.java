@@ -2,6 +2,7 @@ package dev.decant.storage.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.decant.budget.Slices;
 import dev.decant.store.port.Disk.Column;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -124,6 +125,7 @@ record KeyRange(Column column, byte[] from, byte[] to) {
                                     .setReadaheadSize(readahead)
                                     .setFillCache(isWorthCaching(database)))) {
                 for (begin.accept(rows); rows.isValid() && visitor.test(rows); step.accept(rows)) {
+                    Slices.pause();
                     database.requireUsable();
                 }
                 // An iterator that meets a damaged block just ends.

@@ -82,7 +82,7 @@ public final class RocksDisks implements Disks, AutoCloseable {
         Folders.names(folder.resolve(ASIDE)).forEach(name -> foldersAtStart.add(name.replaceFirst("\\.[0-9]+$", "")));
         room = new Room(folder);
         RocksLibrary.load();
-        engine = new RocksEngine(setup.memoryBytes, setup.cores);
+        engine = new RocksEngine(setup.memoryBytes, setup.cores, budget, room);
         threads = new DiskThreads(loop, setup.cores);
         upkeep = new Upkeep(engine, budget, activity, open.values(), folder, room, note);
     }

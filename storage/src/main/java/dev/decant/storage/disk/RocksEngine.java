@@ -67,8 +67,12 @@ final class RocksEngine implements AutoCloseable {
 
     private static final int MOST_COMPACTIONS_OF_A_DATABASE = 3;
 
+    private static final long WRITTEN_AT_ONCE = 256 << 10;
+
     private static final long REFILL_MICROS = 10_000;
 
+    private final CompactionBudget budget;
+    private final SlowDeletes deletes;
     private final Cache cache;
     private final WriteBufferManager buffers;
     private final long bufferBytes;
@@ -100,7 +104,9 @@ final class RocksEngine implements AutoCloseable {
     private final ColumnFamilyOptions hot;
     private final ColumnFamilyOptions cold;
 
-    RocksEngine(long memoryBytes, int cores) {
+    RocksEngine(long memoryBytes, int cores, CompactionBudget budget, Room room) {
+        this.budget = budget;
+        deletes = new SlowDeletes(budget, room);
         cache = new LRUCache(memoryBytes, -1, false, 0.5);
         buffers = new WriteBufferManager(memoryBytes / 2, cache, false);
         bufferBytes = Math.min(FILE_BYTES, memoryBytes / 8);
@@ -116,6 +122,14 @@ final class RocksEngine implements AutoCloseable {
         Env.getDefault()
                 .setBackgroundThreads(compactionThreads, Priority.LOW)
                 .setBackgroundThreads(Math.max(2, cores / 4), Priority.HIGH);
+    }
+
+    CompactionBudget budget() {
+        return budget;
+    }
+
+    SlowDeletes deletes() {
+        return deletes;
     }
 
     /** The caller closes them. */
@@ -137,7 +151,8 @@ final class RocksEngine implements AutoCloseable {
                 // Or each idle replica takes a write buffer's worth of disk.
                 .setAllowFAllocate(false)
                 // A client's sync would else wait for a whole file to be written.
-                .setBytesPerSync(1 << 20)
+                .setBytesPerSync(WRITTEN_AT_ONCE)
+                .setWritableFileMaxBufferSize(WRITTEN_AT_ONCE)
                 .setCompactionReadaheadSize(256 << 10)
                 .setMaxManifestFileSize(MANIFEST_BYTES)
                 // One job is the flush. An opening would add threads to the shared pool until all the others have one.

@@ -6,6 +6,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.store.format.Tag;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.port.Disk.Column;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
@@ -233,6 +235,7 @@ final class SpaceReclaimer {
         AtomicBoolean hasDroppedAll = new AtomicBoolean();
         // The files are unlinked by this thread, afterwards, so that writers do not wait for that.
         database.run(RocksDB::disableFileDeletions);
+        Set<Path> dropped = pathsOf(column);
         writer.alone(rocks -> {
                     // RocksDB passes over the files that a compaction reads, which may yet be aborted.
                     boolean wasCompacting = database.runningCompactions() > 0;
@@ -242,6 +245,8 @@ final class SpaceReclaimer {
                     }
                 })
                 .join();
+        dropped.removeAll(pathsOf(column));
+        database.deletes().hold(dropped);
         database.run(RocksDB::enableFileDeletions);
         if (hasDroppedAll.get()) {
             stripped.addAll(deletion.ranges);
@@ -318,6 +323,12 @@ final class SpaceReclaimer {
         return database.use(rocks -> rocks.getColumnFamilyMetaData(database.handle(column)).levels().stream()
                 .flatMap(level -> level.files().stream())
                 .toList());
+    }
+
+    private Set<Path> pathsOf(Column column) {
+        return filesOf(column).stream()
+                .map(it -> database.folder().resolve(Path.of(it.fileName()).getFileName()))
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private void forget(List<Deleted> done) {

@@ -1,5 +1,6 @@
 package dev.decant.storage.disk;
 
+import dev.decant.budget.Slices;
 import dev.decant.os.GentleWrites;
 import dev.decant.os.PageCache;
 import dev.decant.protocol.port.Unavailable;
@@ -30,7 +31,7 @@ final class Staging {
     static final String FOLDER = "staging";
 
     /** A client's sync would else wait for the whole file to be written. */
-    private static final long BYTES_WRITTEN_AT_ONCE = 512 << 10;
+    private static final long BYTES_WRITTEN_AT_ONCE = 256 << 10;
 
     private static final long MOST_RESERVED_BYTES = 1L << 30;
 
@@ -71,6 +72,7 @@ final class Staging {
                     SstFileWriter out = new SstFileWriter(smooth, database.rowOptions())) {
                 out.open(file.toString());
                 for (Disk.Entry entry : entries) {
+                    Slices.pause();
                     out.put(entry.key(), entry.value());
                 }
                 out.finish();

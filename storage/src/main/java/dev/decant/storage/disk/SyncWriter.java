@@ -245,7 +245,11 @@ final class SyncWriter {
     private void perform(List<Job> jobs) {
         try {
             Database.Action alone = jobs.get(0).alone;
+            long began = System.nanoTime();
             database.run(alone != null ? alone : rocks -> commitAll(rocks, jobs));
+            if (alone != null) {
+                activity.heldWriter(alone.getClass().getNestHost().getSimpleName(), System.nanoTime() - began);
+            }
             jobs.forEach(job -> job.done.complete(null));
         } catch (RuntimeException | Error e) {
             DiskFailure failure = database.fail(Failures.of(e));
@@ -263,14 +267,19 @@ final class SyncWriter {
         for (Job job : jobs) {
             bytes += job.bytes;
         }
-        commit(
-                rocks,
-                batch -> {
-                    for (Job job : jobs) {
-                        requireNonNull(job.changes).addTo(batch);
-                    }
-                },
-                bytes);
-        activity.synced(System.nanoTime() - began, jobs.stream().anyMatch(Job::isForClients));
+        boolean isForClients = jobs.stream().anyMatch(Job::isForClients);
+        activity.syncBegins(isForClients);
+        try {
+            commit(
+                    rocks,
+                    batch -> {
+                        for (Job job : jobs) {
+                            requireNonNull(job.changes).addTo(batch);
+                        }
+                    },
+                    bytes);
+        } finally {
+            activity.syncEnded(System.nanoTime() - began, isForClients);
+        }
     }
 }

@@ -66,6 +66,8 @@ final class Upkeep implements AutoCloseable {
     private final NoteFile note;
     private final List<ScheduledExecutorService> timers = new CopyOnWriteArrayList<>();
     private final ExecutorService halting = Executors.newCachedThreadPool(Pools.named("disk-halt"));
+    private final ScheduledExecutorService deleting =
+            Executors.newSingleThreadScheduledExecutor(Pools.named("disk-delete"));
     private final Set<RocksDisk> halted = ConcurrentHashMap.newKeySet();
     private final CompactionTurns<RocksDisk> turns = new CompactionTurns<>();
     private Duration gatePatience = REACHES_GATE_WITHIN;
@@ -105,6 +107,7 @@ final class Upkeep implements AutoCloseable {
         every(Duration.ofSeconds(1), this::watch);
         every(Duration.ofSeconds(2), this::measureLoad);
         every(Duration.ofSeconds(1), this::reclaim);
+        deleting.scheduleWithFixedDelay(Bugs.guarded(engine.deletes()::work), 1, 1, TimeUnit.SECONDS);
     }
 
     /**
@@ -195,7 +198,12 @@ final class Upkeep implements AutoCloseable {
                     .use(rocks -> rocks.getLongProperty("rocksdb.num-running-flushes")
                             + rocks.getLongProperty("rocksdb.num-running-compactions")
                             + rocks.getAggregatedLongProperty("rocksdb.compaction-pending"));
-            busy.addAndGet(jobs > 0 || disk.isTidying() ? 1 : 0);
+            busy.addAndGet(
+                    jobs > 0
+                                    || disk.isTidying()
+                                    || engine.deletes().isBusyIn(disk.database().folder())
+                            ? 1
+                            : 0);
         });
         return busy.get();
     }
@@ -209,6 +217,7 @@ final class Upkeep implements AutoCloseable {
         boolean isDeferred = looksDeferred > 0;
         looksDeferred = Math.max(0, looksDeferred - 1);
         room.measure();
+        engine.deletes().hurryIfShort();
         halted.removeIf(RocksDisk::isClosing);
         Set<RocksDisk> farBehind = new HashSet<>();
         boolean isPatient = isPatient();
@@ -382,6 +391,9 @@ final class Upkeep implements AutoCloseable {
     /** Waits for what is under way, which uses the engine. */
     @Override
     public void close() {
+        // It may be waiting out a hold.
+        deleting.shutdownNow();
+        engine.deletes().dropAll();
         timers.forEach(ScheduledExecutorService::shutdown);
         while (!timers.stream().allMatch(ScheduledExecutorService::isTerminated)) {
             LockSupport.parkNanos(1_000_000);

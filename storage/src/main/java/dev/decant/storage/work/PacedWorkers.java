@@ -3,6 +3,7 @@ package dev.decant.storage.work;
 import static java.util.Objects.requireNonNull;
 
 import dev.decant.budget.Pools;
+import dev.decant.budget.Slices;
 import dev.decant.budget.WorkBudget;
 import dev.decant.os.FullCompiler;
 import dev.decant.protocol.port.BackgroundPolicy;
@@ -96,6 +97,11 @@ public final class PacedWorkers implements Workers {
         return budget.follow(policy, node);
     }
 
+    @Override
+    public void clientWrote(long nanos) {
+        budget.countWrite(nanos);
+    }
+
     /** The paced pieces that have not begun. */
     public int waiting() {
         return lines.values().stream().mapToInt(it -> it.queued.get()).sum();
@@ -108,7 +114,7 @@ public final class PacedWorkers implements Workers {
         private final AtomicInteger queued = new AtomicInteger();
         private int running;
 
-        /** The next piece waits until this one is paid for, at the last one's cost. So pieces begin evenly, and a lone one at once. */
+        /** The next piece waits until this one is paid for, at what the last one's slices left unpaid. So pieces begin evenly, and a lone one at once. */
         private volatile long lastNanos = Duration.ofMillis(1).toNanos();
 
         Line(WorkPriority priority) {
@@ -121,7 +127,8 @@ public final class PacedWorkers implements Workers {
             queued.incrementAndGet();
         }
 
-        /** What a piece costs is known only at its end. After a cheap one, dear ones would else begin on all cores at once. */
+        /** What a piece costs is known only at its end. After a cheap one, dear ones would else begin on all cores at once.
+         * One more than the cores may run, as a piece spends much of its time on waiting for the disk. */
         private synchronized void enter(double cores) {
             long deadline = System.nanoTime() + LONGEST_PIECE_NANOS;
             try {
@@ -156,12 +163,12 @@ public final class PacedWorkers implements Workers {
         }
 
         private void admit(Runnable piece) {
-            boolean canWait = priority != WorkPriority.OVERDUE && priority != WorkPriority.HANDOVER;
+            boolean canWait = priority.canWait();
             if (priority.isOfMove() && !budget.isFilling()) {
                 // The first moves bring much new code, and compiling it takes a quarter of a small node's CPU.
                 FullCompiler.giveWay();
             }
-            enter(canWait ? budget.cores() : Double.POSITIVE_INFINITY);
+            enter(canWait ? budget.cores() + 1 : Double.POSITIVE_INFINITY);
             pay();
             long paid = lastNanos;
             owedNanos.addAndGet(paid);
@@ -170,15 +177,13 @@ public final class PacedWorkers implements Workers {
             boolean givesWay = canWait && idleTurns.areWorthTaking();
             (givesWay ? idle : ordinary).execute(() -> {
                 long before = threadCpuNanos.getAsLong();
+                LongSupplier costSoFar =
+                        () -> (long) ((double) (threadCpuNanos.getAsLong() - before) * (1 + ELSEWHERE));
+                long sliced = 0;
                 try {
-                    if (givesWay) {
-                        idleTurns.take(piece);
-                    } else {
-                        piece.run();
-                    }
+                    sliced = Slices.run(budget, priority, costSoFar, givesWay ? () -> idleTurns.take(piece) : piece);
                 } finally {
-                    long used = threadCpuNanos.getAsLong() - before;
-                    long cost = (long) (used * (1 + ELSEWHERE)) + (priority.isOfMove() ? ELSEWHERE_NANOS : 0);
+                    long cost = costSoFar.getAsLong() - sliced + (priority.isOfMove() ? ELSEWHERE_NANOS : 0);
                     lastNanos = cost;
                     owedNanos.addAndGet(cost - paid);
                     freeThreads.release();

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Real disks in a test's folder, with proofs of their own and no upkeep but what the test asks for. */
 final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
@@ -21,6 +22,8 @@ final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
     RocksDisks disks;
     volatile boolean isHeld;
     volatile boolean isFilling;
+    volatile boolean hasClients;
+    final AtomicInteger diskTurns = new AtomicInteger();
     volatile double cores = Double.POSITIVE_INFINITY;
 
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
@@ -103,6 +106,16 @@ final class Machine implements CompactionBudget, DiskActivity, AutoCloseable {
     @Override
     public boolean isFilling() {
         return isFilling;
+    }
+
+    @Override
+    public boolean hasClients() {
+        return hasClients;
+    }
+
+    @Override
+    public void awaitDiskTurn(long nanos) {
+        diskTurns.incrementAndGet();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.decant.budget.Pools;
+import dev.decant.budget.Slices;
 import dev.decant.budget.WorkBudget;
 import dev.decant.os.IdleClass;
 import dev.decant.protocol.port.BackgroundPolicy;
@@ -73,6 +74,35 @@ class PacedWorkersTest {
                     .join();
         }
         assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(800));
+    }
+
+    @Test
+    void aLongPiecePaysAsItGoes() {
+        workers.follow(new BackgroundPolicy(1, 50, 0, 0));
+        budget.sample();
+        long paidMeanwhile = workers.paced(WorkPriority.MOVE, () -> {
+                    long before = budget.spentNanos();
+                    CPU.get()[0] += 4_000_000;
+                    for (long began = System.nanoTime(); System.nanoTime() - began < 2_000_000; ) {
+                        Thread.onSpinWait();
+                    }
+                    Slices.pause();
+                    return budget.spentNanos() - before;
+                })
+                .join();
+        assertThat(paidMeanwhile).isGreaterThanOrEqualTo(4_000_000);
+    }
+
+    /** It holds a snapshot, and its database could not be closed. */
+    @Test
+    void aPieceThatHasBegunEndsInAHold() {
+        CompletableFuture<String> piece = workers.paced(WorkPriority.MOVE, () -> {
+            workers.follow(new BackgroundPolicy(0, 0, 1, Duration.ofHours(1).toMillis()));
+            LockSupport.parkNanos(5_000_000);
+            Slices.beforeDisk();
+            return "ended";
+        });
+        assertThat(piece).succeedsWithin(Duration.ofMinutes(2));
     }
 
     /** The large one leaves a debt of days. */

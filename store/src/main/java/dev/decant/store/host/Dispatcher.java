@@ -2,6 +2,7 @@ package dev.decant.store.host;
 
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.EventListener;
+import dev.decant.protocol.port.ProtocolLoop;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.port.Unavailable.Reason;
 import dev.decant.protocol.support.Async;
@@ -35,7 +36,8 @@ record Dispatcher(
         MoveActivity activity,
         Handlers own,
         Function<ReplicaId, LocalReplica> replicas,
-        EventListener events)
+        EventListener events,
+        ProtocolLoop loop)
         implements Network.Service {
     private static final AnswerHead FROM_NODE = new AnswerHead("", Optional.empty());
 
@@ -54,12 +56,15 @@ record Dispatcher(
             } else {
                 requireFloor(head);
             }
-            return own.find(head.code()).handle(head.site(), in).thenApply(body -> Tagged.encode(FROM_NODE, body));
+            Handlers.Bound<?, ?> bound = own.find(head.code());
+            loop.beginTurn(bound.call().name());
+            return bound.handle(head.site(), in).thenApply(body -> Tagged.encode(FROM_NODE, body));
         }
         requireMember(head);
         LocalReplica run = replicas.apply(head.replica().get());
         Handlers.Bound<?, ?> bound = run.handlers().find(head.code());
         activity.note(bound.call());
+        loop.beginTurn(bound.call().name());
         boolean mustVote = bound.call().callee() == Call.Callee.VOTER;
         Voice before = voiceOf(run, mustVote);
         return bound.handle(head.site(), in).thenApply(body -> {

@@ -105,7 +105,8 @@ public final class StoreNode implements Network.Service {
                 new MoveActivity(ports.loop()::nanos),
                 own,
                 this::find,
-                ports.events());
+                ports.events(),
+                ports.loop());
         own.on(
                 NodeCalls.GREET,
                 (site, nothing) -> CompletableFuture.completedFuture(new NodeCalls.Greeting(

@@ -33,6 +33,9 @@ public interface Workers {
         return Double.POSITIVE_INFINITY;
     }
 
+    /** A client's write has taken so long on this node. The budget is steered by that. */
+    default void clientWrote(long nanos) {}
+
     /** Takes what operators have said of background work, and tells how the cores are spent. */
     NodeLoad follow(BackgroundPolicy policy);
 }

@@ -5,6 +5,8 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -29,8 +31,19 @@ public final class Meters {
         Timer lag = Timer.builder("decant.loop.lag")
                 .description("How late the loop runs a timer: it grows with overload and with pauses")
                 .register(meters);
+        FunctionCounter.builder("decant.collector.pause.seconds", jvm, ignored -> pausedSeconds())
+                .description("How long the garbage collector has stopped all threads")
+                .register(meters);
+        loop.countLongTurnsIn(new Stalls(meters));
         loop.execute(() -> probe(loop, lag));
         return meters;
+    }
+
+    private static double pausedSeconds() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum()
+                / 1000.0;
     }
 
     private static double cpuSeconds() {

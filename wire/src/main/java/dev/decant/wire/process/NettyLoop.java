@@ -6,6 +6,7 @@ import dev.decant.protocol.support.Bugs;
 import io.netty.channel.EventLoop;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.spi.SelectorProvider;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
@@ -25,7 +26,9 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
         BufferLeaks.trackAsTheEnvironmentSays();
     }
 
-    private final NioEventLoopGroup group = new NioEventLoopGroup(1, new DefaultThreadFactory("loop", true));
+    private final TurnClock turns = new TurnClock();
+    private final NioEventLoopGroup group =
+            new NioEventLoopGroup(1, new DefaultThreadFactory("loop", true), SelectorProvider.provider(), () -> turns);
     private final EventLoop thread = group.next();
     private final SpareTurns spareTurns = new SpareTurns(thread);
     private final RandomGenerator random;
@@ -114,22 +117,39 @@ public final class NettyLoop implements ProtocolLoop, AutoCloseable {
 
     @Override
     public void after(Duration delay, Runnable task) {
-        thread.schedule(Bugs.guarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        thread.schedule(timed(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void within(Duration delay, Runnable task) {
-        thread.schedule(Bugs.guarded(task), own.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
+        thread.schedule(timed(task), own.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void inStep(Duration delay, Runnable task) {
-        thread.schedule(Bugs.guarded(task), common.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
+        thread.schedule(timed(task), common.shorten(nanos(), delay.toNanos()), TimeUnit.NANOSECONDS);
     }
 
     @Override
     public void execute(Runnable task) {
-        thread.execute(Bugs.guarded(task));
+        thread.execute(timed(task));
+    }
+
+    @Override
+    public void beginTurn(String cause) {
+        turns.begin(cause);
+    }
+
+    void countLongTurnsIn(Stalls stalls) {
+        turns.reportTo(stalls);
+    }
+
+    private Runnable timed(Runnable task) {
+        Runnable guarded = Bugs.guarded(task);
+        return () -> {
+            turns.begin(task.getClass());
+            guarded.run();
+        };
     }
 
     @Override

@@ -1,0 +1,81 @@
+package dev.decant.budget;
+
+import dev.decant.protocol.port.WorkPriority;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a piece of background work into slices, each of which waits for the budget and gives way to clients. Code that scans or writes
+ * much calls {@link #pause} and {@link #beforeDisk} as it goes. They do nothing on a thread that runs no such piece, so the same
+ * code may serve a client.
+ */
+public final class Slices {
+    /** A client's sync may still queue behind so much. */
+    public static final int DISK_BYTES = 128 << 10;
+
+    /** A thread of the idle class gives way to clients at once in any case, and each wait costs some 20 µs of CPU. */
+    private static final long SLICE_NANOS = 1_000_000;
+
+    /** A piece holds a snapshot, and closing its database waits for it. So one that has taken this long waits no more, and pays at its end. */
+    private static final long LONGEST_SLICED_NANOS = Duration.ofMillis(900).toNanos();
+
+    private static final ThreadLocal<@Nullable Slices> CURRENT = new ThreadLocal<>();
+
+    private final WorkBudget budget;
+    private final WorkPriority priority;
+    private final LongSupplier costSoFar;
+    private final long slicedUntil;
+    private long sliceBegan = System.nanoTime();
+    private long paidNanos;
+
+    private Slices(WorkBudget budget, WorkPriority priority, LongSupplier costSoFar) {
+        this.budget = budget;
+        this.priority = priority;
+        this.costSoFar = costSoFar;
+        this.slicedUntil = sliceBegan + LONGEST_SLICED_NANOS;
+    }
+
+    /**
+     * Runs the piece on this thread, and gives how much of its cost the slices have paid.
+     *
+     * @param costSoFar in nanoseconds of the budget
+     */
+    public static long run(WorkBudget budget, WorkPriority priority, LongSupplier costSoFar, Runnable piece) {
+        Slices slices = new Slices(budget, priority, costSoFar);
+        CURRENT.set(priority.canWait() ? slices : null);
+        try {
+            piece.run();
+        } finally {
+            CURRENT.remove();
+        }
+        return slices.paidNanos;
+    }
+
+    /** Cheap enough for every row. The caller must hold no lock that a request could need. */
+    public static void pause() {
+        Slices slices = CURRENT.get();
+        if (slices != null) {
+            slices.endIfDue();
+        }
+    }
+
+    /** The same, before a read or a write of the disk that is no larger than {@link #DISK_BYTES}. */
+    public static void beforeDisk() {
+        Slices slices = CURRENT.get();
+        if (slices != null) {
+            slices.endIfDue();
+            slices.budget.clientSyncs().awaitGap();
+        }
+    }
+
+    private void endIfDue() {
+        long now = System.nanoTime();
+        if (now - sliceBegan >= SLICE_NANOS && slicedUntil - sliceBegan > 0) {
+            long cost = costSoFar.getAsLong() - paidNanos;
+            paidNanos += cost;
+            budget.payForSlice(priority, cost, slicedUntil);
+            sliceBegan = System.nanoTime();
+        }
+    }
+}
