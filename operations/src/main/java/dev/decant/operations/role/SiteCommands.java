@@ -1,5 +1,6 @@
 package dev.decant.operations.role;
 
+import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.sites.SiteFact;
@@ -22,6 +23,7 @@ public record SiteCommands(StoreClient store, SiteRegistry sites) {
             if (charter.has(site)) {
                 return requireListed(site, given);
             }
+            TableHome.requireFitForASite(site);
             return (given.isEmpty() ? adder.findNodes(site) : CompletableFuture.completedFuture(given))
                     .thenCompose(nodes -> sites.settle().thenCompose(settled -> {
                         requireUnused(site);

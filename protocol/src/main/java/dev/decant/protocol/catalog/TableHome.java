@@ -1,5 +1,6 @@
 package dev.decant.protocol.catalog;
 
+import dev.decant.protocol.RequestRefused;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,5 +87,15 @@ public record TableHome(String first, List<Fact.OfHome> facts) {
     private Stream<Fact.OfHome> ofLatest(Fact.OfHome.Stage stage) {
         HomeClaim latest = latest();
         return facts.stream().filter(it -> it.stage() == stage && it.claim().equals(latest));
+    }
+
+    /** The tables of a site that was named like {@link #ANY} would lose their home, and conditions could have a winner in each site. */
+    public static void requireFitForASite(String name) {
+        if (name.equals(ANY)) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.INVALID,
+                    "invalid-site",
+                    "no site may be named " + ANY + ", as that word gives a table no home: choose another name");
+        }
     }
 }

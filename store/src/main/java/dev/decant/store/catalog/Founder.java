@@ -1,5 +1,6 @@
 package dev.decant.store.catalog;
 
+import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
@@ -221,6 +222,7 @@ public final class Founder {
     }
 
     private Charter draft(List<String> sites, List<NodeRef> nodes, String catalogRing) {
+        sites.forEach(TableHome::requireFitForASite);
         GroupPlanner planner = new GroupPlanner(nodes, catalogRing, sites);
         List<Group> catalogs = new ArrayList<>(List.of(planner.plan(Group.CATALOG, "", false, sites)));
         for (int number = 0; number < sites.size(); number++) {
