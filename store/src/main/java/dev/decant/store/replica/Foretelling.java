@@ -27,6 +27,9 @@ final class Foretelling {
     /** The seat that answered last. It is asked first, so that a silent neighbour delays only one notice. */
     private int quickSeat = -1;
 
+    /** Whether the neighbours' streams have all ceased to flow. */
+    private boolean hasLostBoth;
+
     /** Since when neither neighbour has sent a stream, or answered a notice. */
     private OptionalLong aloneSince = OptionalLong.empty();
 
@@ -57,6 +60,7 @@ final class Foretelling {
 
     /** The first stream from a neighbour has begun to flow, or the last has ceased to. */
     void hearsNeighbours(boolean hearsAny, long nanos) {
+        hasLostBoth = !hearsAny;
         aloneSince = hearsAny ? OptionalLong.empty() : OptionalLong.of(aloneSince.orElse(nanos));
     }
 
@@ -90,7 +94,7 @@ final class Foretelling {
             return;
         }
         aloneSince = OptionalLong.of(aloneSince.orElse(core.nanos()));
-        if (isAlone(core)) {
+        if (hasLostBoth || isAlone(core)) {
             told.complete(null);
         } else {
             told.completeExceptionally(new Unavailable("neither of its neighbours answers"));
