@@ -41,7 +41,7 @@ public interface Disks {
     /** Renames a closed folder, and drops its proof, so that the next opening is empty. Its files are kept. */
     CompletableFuture<Void> setAside(ReplicaId replica);
 
-    /** The folders that were set aside for the replica. What an earlier call gave is of no use afterwards. It fails only with {@code Unavailable}. */
+    /** The folders that were set aside for the replica. What two calls gave may both be read, but only one may mark or delete a folder. It fails only with {@code Unavailable}. */
     CompletableFuture<List<Remains>> remainsOf(long cluster, ReplicaId replica);
 
     /** Deletes a closed folder, for good. */

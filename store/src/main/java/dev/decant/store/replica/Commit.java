@@ -230,24 +230,25 @@ final class Commit {
         if (term.isAfter(terms.known().get(seat))) {
             List<Term> known = new ArrayList<>(terms.known());
             known.set(seat, term);
-            terms = new Layout.Terms(terms.own(), List.copyOf(known), terms.log(), terms.signs(), terms.foretold());
+            terms = new Layout.Terms(terms.own(), List.copyOf(known), terms.log(), terms.signs(), terms.foretold(), terms.bornMicros());
         }
     }
 
     /** Goes above every term of its own rank that it has heard of. */
-    void takeTerm(ReplicaId self, long tie, long log, LossSigns signs) {
+    void takeTerm(ReplicaId self, long tie, long log, LossSigns signs, long wallMicros) {
         Term own = new Term(self.rank(), terms.known().get(self.seat()).start() + 1, tie);
         terms = new Layout.Terms(
                 own,
                 terms.known(),
                 log,
                 Optional.of(terms.signs().map(signs::and).orElse(signs)),
-                terms.foretold());
+                terms.foretold(),
+                terms.own().equals(Term.NONE) ? wallMicros : terms.bornMicros());
         learn(self.seat(), own);
     }
 
     void dropLossSigns() {
-        terms = new Layout.Terms(terms.own(), terms.known(), terms.log(), Optional.empty(), terms.foretold());
+        terms = new Layout.Terms(terms.own(), terms.known(), terms.log(), Optional.empty(), terms.foretold(), terms.bornMicros());
     }
 
     void learn(List<Foretold> notices) {

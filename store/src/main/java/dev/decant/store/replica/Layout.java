@@ -79,21 +79,24 @@ final class Layout {
      * @param known for each seat, the latest term that it has heard of. For its own, that may be after {@code own}
      * @param log the one that it writes
      * @param foretold what its neighbours may have stored from other sites, beyond its own vector
+     * @param bornMicros the wall clock when this folder took its first term, or 0 if an earlier release made it. Nothing but an order of
+     *     turns rests on it
      */
     record Terms(
             @Tag(1) Term own,
             @Tag(2) List<Term> known,
             @Tag(3) long log,
             @Tag(64) Optional<LossSigns> signs,
-            @Tag(65) List<Foretold> foretold) {
+            @Tag(65) List<Foretold> foretold,
+            @Tag(66) long bornMicros) {
         static final Terms NONE = new Terms(Term.NONE, Collections.nCopies(Group.FULL_SEATS, Term.NONE), 0);
 
         Terms(Term own, List<Term> known, long log) {
-            this(own, known, log, Optional.empty(), List.of());
+            this(own, known, log, Optional.empty(), List.of(), 0);
         }
 
         Terms with(List<Foretold> other) {
-            return new Terms(own, known, log, signs, other);
+            return new Terms(own, known, log, signs, other, bornMicros);
         }
     }
 

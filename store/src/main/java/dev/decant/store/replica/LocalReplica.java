@@ -86,6 +86,12 @@ public interface LocalReplica {
     /** Of the folders that it had set aside when this run began. */
     CompletableFuture<List<RemainsSnapshot>> remains();
 
+    /** Of those that are in {@code aside/} now, which are only to be read. */
+    CompletableFuture<List<RemainsSnapshot>> remainsNow();
+
+    /** When its folder was made, by the wall clock, or 0 if that is not known. A disk that is put back brings its own. */
+    long bornMicros();
+
     /** While this stays the same, every snapshot that is asked for has the same rows of that hash. */
     long versionOf(long hash);
 

@@ -50,7 +50,13 @@ final class OwnRemains {
     /** A folder is set aside only as a run ends, so one look will do. */
     CompletableFuture<List<RemainsSnapshot>> folders() {
         if (folders == null || folders.isCompletedExceptionally()) {
-            folders = core.context()
+            folders = look();
+        }
+        return folders;
+    }
+
+    CompletableFuture<List<RemainsSnapshot>> look() {
+            return core.context()
                     .ports()
                     .disks()
                     .remainsOf(core.roster().cluster(), core.self().id())
@@ -58,8 +64,6 @@ final class OwnRemains {
                             all,
                             it -> core.workers()
                                     .now(() -> new RemainsSnapshot(core.state().group(), it))));
-        }
-        return folders;
     }
 
     boolean isTaking() {

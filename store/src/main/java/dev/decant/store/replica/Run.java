@@ -159,6 +159,16 @@ final class Run implements LocalReplica {
     }
 
     @Override
+    public CompletableFuture<List<RemainsSnapshot>> remainsNow() {
+        return remains.look();
+    }
+
+    @Override
+    public long bornMicros() {
+        return core.state().terms().bornMicros();
+    }
+
+    @Override
     public Holder self() {
         return core.self();
     }

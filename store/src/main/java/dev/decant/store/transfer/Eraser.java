@@ -47,6 +47,7 @@ final class Eraser {
                                 new ErasureCalls.AllWiped(run.shards(it -> it.wipedUpTo() != 0).stream()
                                         .map(it -> new ErasureCalls.Wiped(it.shard(), it.wipedUpTo()))
                                         .toList())));
+        new KeptElsewhere(bench).serve();
         if (!Group.hasLines(run.self().id().group())) {
             new MissedErasures(bench).start();
         }

@@ -1,5 +1,7 @@
 package dev.decant.store.transfer;
 
+import dev.decant.protocol.row.RowHead;
+import dev.decant.protocol.row.Key;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Call.Callee;
 import dev.decant.store.format.LogVector;
@@ -32,6 +34,10 @@ public final class ErasureCalls {
     public static final Call<TransferCalls.Carry, Outcome> PURGE_STRAY =
             TransferCalls.errand(116, "purge-stray", Lane.STREAM, TransferCalls.Carry.class);
 
+    /** From format level 5: see {@link KeptElsewhere}. */
+    public static final Call<AskKept, Kept> KEPT =
+            new Call<>(117, "kept", Callee.REPLICA, Lane.STREAM, AskKept.class, Kept.class);
+
     private ErasureCalls() {}
 
     private static Call<Erasure, Outcome> errand(int code, String name) {
@@ -42,6 +48,14 @@ public final class ErasureCalls {
     public record Wiped(@Tag(1) Shard shard, @Tag(2) long upTo) {}
 
     public record AllWiped(@Tag(1) List<Wiped> shards) {}
+
+    public record AskKept(@Tag(1) Shard shard, @Tag(2) List<RowHead> documents) {}
+
+    /**
+     * @param aside the keys of those documents that the replica has in {@code aside/}
+     * @param unpurged the keys of those that it still has in the shard
+     */
+    public record Kept(@Tag(1) List<Key> aside, @Tag(2) List<Key> unpurged, @Tag(3) long bornMicros) {}
 
     public record AskCopies(@Tag(1) String table) {}
 

@@ -207,12 +207,27 @@ final class Handover {
                 .thenCompose(spared -> {
                     hasWithheld |= spared.size() < doubted.size();
                     Set<Key> carried = spared.stream().map(Row::key).collect(Collectors.toSet());
-                    hasWithheldADocument |=
-                            doubted.stream().anyMatch(it -> Pages.isDocument(it) && !carried.contains(it.key()));
+                    List<Row> left = doubted.stream()
+                            .filter(it -> Pages.isDocument(it) && !carried.contains(it.key()))
+                            .toList();
                     return write(spared.stream()
-                            .sorted(Comparator.comparing(Row::key))
-                            .toList());
+                                    .sorted(Comparator.comparing(Row::key))
+                                    .toList())
+                            .thenCompose(written -> withhold(left));
                 });
+    }
+
+    /** Only a purge, which seals its shard first, keeps a running replica's folder. */
+    private CompletableFuture<Void> withhold(List<Row> documents) {
+        if (hasWithheldADocument
+                || documents.isEmpty()
+                || !snapshot.shard(carry.from()).state().isSealed()) {
+            hasWithheldADocument |= !documents.isEmpty();
+            return Async.done();
+        }
+        return new KeptElsewhere(bench)
+                .isLastToHave(carry.from(), documents)
+                .thenAccept(isLast -> hasWithheldADocument |= isLast);
     }
 
     private CompletableFuture<Void> writeIfLacking(List<Row> rows) {
