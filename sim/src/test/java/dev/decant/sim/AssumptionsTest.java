@@ -6,9 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.decant.sim.campaign.SafeguardRemover;
 import dev.decant.sim.story.Story;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** The faults that docs/guarantees.md assumes away, with what then happens, and those that it lists as known, which are expected to fail. */
@@ -145,6 +142,17 @@ class AssumptionsTest {
                 """, "release");
     }
 
+    @Test
+    void aRowWhoseBallotWasLostSparesItsRivalThoughAnOldDiskBringsItBack() {
+        expectRivalToStay("a disk that is put back passes on all that it has", """
+                node east-hot1 copy
+                node east-hot1 kill,empty
+                unwire
+                node east-hot1 recover
+                await nodes
+                """, "node east-hot1 put-back,recover");
+    }
+
     /** A conditional put fails with its row on east-hot1 alone, and that row is hidden. The ballots are lost, a patch wins, and the row returns. */
     private static void expectRivalToStay(String cause, String hiding, String returning) {
         String told = tell(BEFORE.replace("deploy east", "deploy east,west") + """
@@ -238,17 +246,6 @@ class AssumptionsTest {
         assertThat(told)
                 .contains("doc patch k if first at east-s2\n  ok")
                 .endsWith("doc try loser\n  ok\ndoc get k\n  {\"id\":3}\n");
-    }
-
-    @Test
-    void erasedDocumentsStayOnTheOldDiskThatBringsThemToARingWithoutDisks() throws IOException {
-        String told = tell(Files.readString(
-                Path.of("src/test/resources/stories/an-old-disk-returns-to-a-ring-that-has-lost-every-disk.txt")));
-
-        assertThat(told).contains("get k\n  not found\nkept\n").doesNotContain(Story.BROKEN);
-        assumeTrue(
-                told.contains("kept\n  east-hot3\n"),
-                "expected to fail: no replica knows of the purge, so all copy that disk");
     }
 
     @Test

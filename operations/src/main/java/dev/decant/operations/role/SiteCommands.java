@@ -1,7 +1,7 @@
 package dev.decant.operations.role;
 
-import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.sites.SiteFact;
 import dev.decant.protocol.sites.SiteRegistry;

@@ -1,7 +1,7 @@
 package dev.decant.store.catalog;
 
-import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.TableHome;
 import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.row.Coded;

@@ -230,7 +230,8 @@ final class Commit {
         if (term.isAfter(terms.known().get(seat))) {
             List<Term> known = new ArrayList<>(terms.known());
             known.set(seat, term);
-            terms = new Layout.Terms(terms.own(), List.copyOf(known), terms.log(), terms.signs(), terms.foretold(), terms.bornMicros());
+            terms = new Layout.Terms(
+                    terms.own(), List.copyOf(known), terms.log(), terms.signs(), terms.foretold(), terms.bornMicros());
         }
     }
 
@@ -248,7 +249,8 @@ final class Commit {
     }
 
     void dropLossSigns() {
-        terms = new Layout.Terms(terms.own(), terms.known(), terms.log(), Optional.empty(), terms.foretold(), terms.bornMicros());
+        terms = new Layout.Terms(
+                terms.own(), terms.known(), terms.log(), Optional.empty(), terms.foretold(), terms.bornMicros());
     }
 
     void learn(List<Foretold> notices) {

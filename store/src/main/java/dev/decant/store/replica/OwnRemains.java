@@ -56,14 +56,14 @@ final class OwnRemains {
     }
 
     CompletableFuture<List<RemainsSnapshot>> look() {
-            return core.context()
-                    .ports()
-                    .disks()
-                    .remainsOf(core.roster().cluster(), core.self().id())
-                    .thenCompose(all -> Async.map(
-                            all,
-                            it -> core.workers()
-                                    .now(() -> new RemainsSnapshot(core.state().group(), it))));
+        return core.context()
+                .ports()
+                .disks()
+                .remainsOf(core.roster().cluster(), core.self().id())
+                .thenCompose(all -> Async.map(
+                        all,
+                        it -> core.workers()
+                                .now(() -> new RemainsSnapshot(core.state().group(), it))));
     }
 
     boolean isTaking() {

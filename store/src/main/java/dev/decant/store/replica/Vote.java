@@ -145,7 +145,9 @@ final class Vote {
     private CompletableFuture<Void> takeTerm(long log, LossSigns signs) {
         core.disk().vouch(NOT_VOTING);
         long tie = core.loop().random().nextLong(Long.MAX_VALUE);
-        return core.queue().submit(commit -> commit.takeTerm(core.self().id(), tie, log, signs, core.loop().wallMicros()));
+        return core.queue()
+                .submit(commit -> commit.takeTerm(
+                        core.self().id(), tie, log, signs, core.loop().wallMicros()));
     }
 
     private void vote(Term term) {

@@ -1,7 +1,7 @@
 package dev.decant.store.transfer;
 
-import dev.decant.protocol.row.RowHead;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.RowHead;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Call.Callee;
 import dev.decant.store.format.LogVector;
@@ -55,7 +55,10 @@ public final class ErasureCalls {
      * @param aside the keys of those documents that the replica has in {@code aside/}
      * @param unpurged the keys of those that it still has in the shard
      */
-    public record Kept(@Tag(1) List<Key> aside, @Tag(2) List<Key> unpurged, @Tag(3) long bornMicros) {}
+    public record Kept(
+            @Tag(1) List<Key> aside,
+            @Tag(2) List<Key> unpurged,
+            @Tag(3) long bornMicros) {}
 
     public record AskCopies(@Tag(1) String table) {}
 

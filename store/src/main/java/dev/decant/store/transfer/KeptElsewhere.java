@@ -1,8 +1,5 @@
 package dev.decant.store.transfer;
 
-import dev.decant.store.replica.RemainsSnapshot;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.decant.protocol.level.FormatLevel;
@@ -16,14 +13,17 @@ import dev.decant.store.call.Answer;
 import dev.decant.store.format.Holder;
 import dev.decant.store.format.Shard;
 import dev.decant.store.replica.LocalReplica;
+import dev.decant.store.replica.RemainsSnapshot;
 import dev.decant.store.replica.ReplicaSnapshot;
 import dev.decant.store.transfer.ErasureCalls.AskKept;
 import dev.decant.store.transfer.ErasureCalls.Kept;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -93,7 +93,8 @@ final class KeptElsewhere {
         }
         return askOthers(new AskKept(shard, documents.stream().map(Row::head).toList()))
                 .thenApply(answers -> {
-                    Set<Key> left = new HashSet<>(documents.stream().map(Row::key).toList());
+                    Set<Key> left =
+                            new HashSet<>(documents.stream().map(Row::key).toList());
                     answers.forEach(it -> it.body().aside().forEach(left::remove));
                     for (Answer<Kept> answer : answers) {
                         if (isOlder(answer) && answer.body().unpurged().stream().anyMatch(left::contains)) {
@@ -117,16 +118,21 @@ final class KeptElsewhere {
                 .groups()
                 .group(ask.shard().group())
                 .thenCompose(group -> {
-                    List<Holder> holders = Stream.concat(
-                                    Stream.of(bench.site()), run.roster().otherSites().stream())
+                    List<Holder> holders = Stream.concat(Stream.of(bench.site()), run.roster().otherSites().stream())
                             .flatMap(site -> group.candidatesIn(site).stream())
                             .toList();
                     boolean hasSeat = holders.stream().anyMatch(this::isSelf);
                     return Async.map(
-                            holders.stream().filter(it -> hasSeat && !isSelf(it)).toList(),
+                            holders.stream()
+                                    .filter(it -> hasSeat && !isSelf(it))
+                                    .toList(),
                             holder -> Async.bestEffort(bench.quorums()
                                     .patient()
-                                    .call(holder, ErasureCalls.KEPT, ask, bench.limits().callTimeout())
+                                    .call(
+                                            holder,
+                                            ErasureCalls.KEPT,
+                                            ask,
+                                            bench.limits().callTimeout())
                                     .thenAccept(answers::add)));
                 })
                 .thenApply(asked -> answers);
