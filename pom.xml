@@ -18,6 +18,7 @@
     <module>os</module>
     <module>budget</module>
     <module>wire</module>
+    <module>bucket</module>
     <module>client</module>
     <module>server</module>
     <module>storage</module>

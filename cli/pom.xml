@@ -98,6 +98,7 @@
         <dependency><groupId>dev.decant</groupId><artifactId>decant-protocol</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-store</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-wire</artifactId><version>${project.version}</version></dependency>
+        <dependency><groupId>dev.decant</groupId><artifactId>decant-bucket</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-storage</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-mover</artifactId><version>${project.version}</version></dependency>
         <dependency><groupId>dev.decant</groupId><artifactId>decant-operations</artifactId><version>${project.version}</version></dependency>

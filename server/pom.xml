@@ -25,6 +25,11 @@
     </dependency>
     <dependency>
       <groupId>dev.decant</groupId>
+      <artifactId>decant-bucket</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.decant</groupId>
       <artifactId>decant-wire</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -231,6 +231,19 @@ tests:
           - {labels: '{alertname="DecantMoveWaits"}', value: 30}
           - {labels: '{alertname="DecantLeasesLapse", site="a"}', value: 4}
 
+  - name: one backup is late, one is on time, and one is made only by hand
+    interval: 1m
+    input_series:
+      - {series: 'decant_backup_age_seconds{site="a", backup="late"}', values: 11000+60x10}
+      - {series: 'decant_backup_interval_seconds{site="a", backup="late"}', values: 3600+0x10}
+      - {series: 'decant_backup_age_seconds{site="a", backup="timely"}', values: 3000+60x10}
+      - {series: 'decant_backup_interval_seconds{site="a", backup="timely"}', values: 3600+0x10}
+      - {series: 'decant_backup_age_seconds{site="a", backup="by-hand"}', values: 900000+60x10}
+    promql_expr_test:
+      - expr: count by (alertname, backup) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="DecantBackupLate", backup="late"}', value: 1}]
+
   - name: a row is corrupt
     interval: 1m
     input_series:

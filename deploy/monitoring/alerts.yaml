@@ -154,6 +154,13 @@ groups:
         annotations:
           summary: "Writes to {{ $labels.placement }} may take over 5 minutes to reach every site, and would be lost with theirs. `decant status` says why."
 
+      - alert: DecantBackupLate
+        expr: min by (backup) (decant_backup_age_seconds) > 2 * max by (backup) (decant_backup_interval_seconds) + 3600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The backup {{ $labels.backup }} has missed two points. `decant backup points` says what it waits for."
+
       - alert: DecantLeasesLapse
         expr: increase(decant_events_total{event="lease-lapsed"}[1h]) > 3
         labels: {severity: ticket}

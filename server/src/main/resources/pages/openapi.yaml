@@ -28,6 +28,7 @@ tags:
   - {name: Moves, description: "A cancel and a rollback are moves too. From `expired` on, a move's state speaks of the old copy."}
   - {name: Batches, description: "Plans, the batches of moves that they make, and the placements that tables move between."}
   - {name: Repairs, description: "Sites converge unasked. A repair says when they have."}
+  - {name: Backups, description: "Storage nodes write points to a bucket. A point has every write that its site acknowledged before it began, and is no snapshot. Backups need a token without a prefix."}
   - {name: Sites, description: "Moves need every site, until one that is lost is retired."}
   - {name: Access, description: "Tokens, and the record of what operators did."}
   - {name: Watching, description: "Health, traffic and storage nodes."}
@@ -378,6 +379,7 @@ paths:
                 shards: {$ref: "#/components/schemas/Shards"}
                 keySeparator: {type: string, minLength: 1, maxLength: 16, description: "Keys that are equal up to its first occurrence are kept together and in order, so that they can be listed by `prefix`. It never changes."}
                 home: {type: string, description: "The one site that decides its conditions, or `any`. By default it is the first of the placement's sites. A creation that races another with a different home may come to nothing."}
+                restore: {$ref: "#/components/schemas/Source", description: "Fills the new table with that point's documents, versions and key separator. Any other table that is there gets `409`."}
                 versionFloor: {$ref: "#/components/schemas/Version", description: "For a restore: every put and delete goes above this version. With it, a table that is there gets `409`, unless the same `Idempotency-Key` created it. Repeat the call until it shows a primary, and only then restore: it gets `409` if a racing creation came first."}
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -896,6 +898,185 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/backups:
+    get:
+      tags: [Backups]
+      operationId: listBackups
+      summary: List the backups
+      x-role: reader
+      responses:
+        "200":
+          description: All that are scheduled.
+          content: {application/json: {schema: {type: object, required: [backups], properties: {backups: {type: array, items: {$ref: "#/components/schemas/Backup"}}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/backups/{name}:
+    parameters: [{name: name, in: path, required: true, description: "The backup's name, of the same form as a table's.", schema: {type: string}}]
+    put:
+      tags: [Backups]
+      operationId: putBackup
+      summary: Schedule a backup
+      description: "A new backup belongs to the answering server's site. One that is there keeps its site."
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [bucket]
+              properties:
+                bucket: {type: string, description: One that the topology names.}
+                tablePrefix: {type: string, description: "All tables, if left out."}
+                every: {type: string, default: 1h, description: "A duration of at least `5s`, or `never`."}
+                keep: {$ref: "#/components/schemas/Duration", description: "How long a point is kept, by default `35d`. The latest point of a live table is always kept."}
+      responses:
+        "200":
+          description: The backup.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    get:
+      tags: [Backups]
+      operationId: getBackup
+      summary: Describe a backup
+      x-role: reader
+      responses:
+        "200":
+          description: The backup.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Backups]
+      operationId: deleteBackup
+      summary: End a backup's schedule
+      x-role: operator
+      responses:
+        "200":
+          description: It makes no more points, and keeps those that it has.
+          content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/backups/{name}/points:
+    parameters: [{name: name, in: path, required: true, description: "The backup's name, of the same form as a table's.", schema: {type: string}}]
+    post:
+      tags: [Backups]
+      operationId: startPoint
+      summary: Make a point
+      x-role: operator
+      responses:
+        "202":
+          description: A point that begins after this call.
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    get:
+      tags: [Backups]
+      operationId: listPoints
+      summary: List a backup's points
+      x-role: reader
+      parameters: [{$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/cursor"}]
+      responses:
+        "200":
+          description: The oldest first.
+          content: {application/json: {schema: {type: object, required: [points, cursor], properties: {points: {type: array, items: {$ref: "#/components/schemas/Point"}}, cursor: {type: [string, "null"]}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/backups/{name}/points/{id}:
+    parameters: [{name: name, in: path, required: true, description: "The backup's name, of the same form as a table's.", schema: {type: string}}, {$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Backups]
+      operationId: getPoint
+      summary: Describe a point
+      x-role: reader
+      responses:
+        "200":
+          description: The point.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Point"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/backups/{name}/checks:
+    parameters: [{name: name, in: path, required: true, description: "The backup's name, of the same form as a table's.", schema: {type: string}}]
+    post:
+      tags: [Backups]
+      operationId: startCheck
+      summary: Check a point
+      description: "Storage nodes read every object that the point needs. The next point saves a table with a damaged object anew."
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                point: {type: string, description: "The latest, if left out."}
+                tablePrefix: {type: string, description: "All of its tables, if left out."}
+                bucket: {type: string, description: For another cluster's backup.}
+      responses:
+        "202":
+          description: The check has begun.
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/backups/{name}/checks/{id}:
+    parameters: [{name: name, in: path, required: true, description: "The backup's name, of the same form as a table's.", schema: {type: string}}, {$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Backups]
+      operationId: getCheck
+      summary: Describe a check
+      x-role: reader
+      responses:
+        "200":
+          description: "The check, for 30 days."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Check"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/reverts:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      tags: [Backups]
+      operationId: startRevert
+      summary: Revert a live table to a point
+      description: "The table gets the point's documents, as new writes where they differ, and loses the keys that the point lacks. The whole point is checked first."
+      x-role: operator
+      parameters:
+        - $ref: "#/components/parameters/tableId"
+        - {name: dryRun, in: query, description: Only count what would change., schema: {type: boolean}}
+        - {name: Idempotency-Key, in: header, description: "A repeat gives the same revert. With another request it gets `409`.", schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Source"
+      responses:
+        "202":
+          description: "The revert has begun, and leaves alone every key that this site changes from now on."
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/tables/{table}/reverts/{id}:
+    parameters: [{$ref: "#/components/parameters/table"}, {$ref: "#/components/parameters/id"}]
+    get:
+      tags: [Backups]
+      operationId: getRevert
+      summary: Describe a revert
+      x-role: reader
+      responses:
+        "200":
+          description: "The revert, for 30 days."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revert"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/tokens:
     get:
       tags: [Access]
@@ -1409,7 +1590,68 @@ components:
         home: {type: string, description: "The one site that decides its conditions, or `any` if each decides for itself. A retired home is shown until its successor decides."}
         keySeparator: {type: [string, "null"], description: Null unless its keys are ordered.}
         bytes: {type: [integer, "null"], description: "With `sizes=true`: an estimate of one copy's size, or null if its nodes did not answer."}
+        restoring: {type: boolean, description: "Whether it is being restored from a bucket, and is not whole in this site yet. Its documents get `503` until then."}
+        restoreFailed: {type: [string, "null"], description: "Why it cannot become whole."}
         neverServed: {type: boolean, description: "Whether this site is sure to have acknowledged no write to it. A table that has no primary may have some, if the site has lost its catalog's disks."}
+    Backup:
+      type: object
+      required: [name, bucket, tablePrefix, every, keep, site, ageMillis]
+      properties:
+        name: {type: string}
+        bucket: {type: string}
+        tablePrefix: {type: string}
+        every: {type: string}
+        keep: {$ref: "#/components/schemas/Duration"}
+        site: {type: string, description: Whose acknowledged writes its points have.}
+        ageMillis: {type: [integer, "null"], description: Since its last whole point began.}
+    Source:
+      type: object
+      required: [bucket, backup, table]
+      description: One table of one point. Give either `point` or `at`.
+      properties:
+        bucket: {type: string}
+        backup: {type: string}
+        table: {type: string}
+        point: {type: string}
+        at: {type: string, format: date-time, description: "The last point that has the table, and had ended by then."}
+    Point:
+      type: object
+      required: [id, state, began, ended, tables, bytesWritten]
+      properties:
+        id: {type: string}
+        state: {enum: [running, done, failed]}
+        began: {type: string, format: date-time}
+        ended: {type: [string, "null"], format: date-time}
+        waitingFor: {type: [string, "null"], description: "What it waits for, in words for a person."}
+        cause: {type: [string, "null"], description: "Why it has failed. A damaged or missing object is named."}
+        tables: {type: integer, description: "How many it has, once it has ended. Those of a failed point can be restored too."}
+        bytesWritten: {type: integer}
+    Check:
+      type: object
+      required: [id, state, point, tables, bytesRead]
+      properties:
+        id: {type: string}
+        state: {enum: [running, done, failed]}
+        began: {type: string, format: date-time}
+        ended: {type: [string, "null"], format: date-time}
+        waitingFor: {type: [string, "null"], description: "What it waits for, in words for a person."}
+        cause: {type: [string, "null"], description: "Why it has failed. A damaged or missing object is named."}
+        point: {type: string}
+        tables: {type: integer}
+        bytesRead: {type: integer}
+    Revert:
+      type: object
+      required: [id, state, point, dryRun, keys]
+      properties:
+        id: {type: string}
+        state: {enum: [running, done, failed]}
+        began: {type: string, format: date-time}
+        ended: {type: [string, "null"], format: date-time}
+        waitingFor: {type: [string, "null"], description: "What it waits for, in words for a person."}
+        cause: {type: [string, "null"], description: "Why it has failed. A damaged or missing object is named."}
+        point: {type: string}
+        dryRun: {type: boolean}
+        keys: {type: [object, "null"], description: "Once it is done. A mover that takes over counts anew.", properties: {put: {type: integer}, deleted: {type: integer}, leftAlone: {type: integer}}}
     Move:
       type: object
       required: [id, table, from, to, state, paused, waitingFor, progress]
@@ -1730,6 +1972,19 @@ components:
         - {const: corrupt-document, title: "500", description: A stored document does not match its checksum. Put or delete that key.}
         - {const: internal-error, title: "500", description: A bug. The server's log has it under the request's id.}
         - {const: unavailable, title: "503", description: Storage or the catalog did not answer in time. A write may still take effect, so send it again with its reservation.}
+        - {const: restoring, title: "503", description: "The table is being restored, or its restore has failed."}
+        - {const: unknown-bucket, title: "400", description: "The topology names no such bucket."}
+        - {const: invalid-backup, title: "400", description: "No backup can have that name."}
+        - {const: backup-not-found, title: "404", description: "There is no such backup."}
+        - {const: point-not-found, title: "404", description: "There is no such point, or it lacks the table."}
+        - {const: check-not-found, title: "404", description: "There is no such check."}
+        - {const: revert-not-found, title: "404", description: "There is no such revert."}
+        - {const: backup-damaged, title: "409", description: "The point's own manifest is damaged or missing."}
+        - {const: other-separator, title: "409", description: "The point's table has another key separator."}
+        - {const: revert-in-progress, title: "409", description: "Another revert of the table has not ended."}
+        - {const: table-restoring, title: "409", description: "The table can be moved once it has been restored in every site."}
+        - {const: too-many-backups, title: "409", description: "A cluster has at most 1,000 backups."}
+        - {const: too-many-open, title: "409", description: "The backup or table has 32 points, checks or reverts that have not ended."}
         - {const: write-pending, title: "503", description: "A plain put or delete is not stored yet, but comes before every write that begins later in this site, and so undoes none."}
         - {const: not-yet, title: "503", description: This site does not have the version that `atLeast` names.}
         - {const: not-ready, title: "503", description: "The process has no lease, or is stopping."}

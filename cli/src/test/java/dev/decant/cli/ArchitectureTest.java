@@ -35,12 +35,13 @@ class ArchitectureTest {
             client       | client
             os           | os
             wire         | wire store protocol
+            bucket       | bucket store protocol
             budget       | budget protocol
-            server       | server wire os operations mover store protocol
-            storage      | storage server wire budget os store protocol
+            server       | server bucket wire os operations mover store protocol
+            storage      | storage server bucket wire budget os store protocol
             sim          | sim operations mover store protocol
-            cluster      | cluster storage client server wire os mover store protocol
-            lab          | lab cluster storage sim client server wire os operations mover store protocol
+            cluster      | cluster storage client server bucket wire os mover store protocol
+            lab          | lab cluster storage sim client server bucket wire os operations mover store protocol
             cli.verb     | cli.verb cli.file cli.terminal cluster client storage server wire operations.plan mover store protocol
             cli.file     | cli.file cli.terminal client
             cli.terminal | cli.terminal client
@@ -62,9 +63,9 @@ class ArchitectureTest {
     @ParameterizedTest(name = "in {0}: {1}")
     @CsvSource(delimiter = '|', textBlock = """
             protocol   | row level port support catalog sites lease documents rounds move
-            store      | format port call quorum replica catalog transfer host
+            store      | format port call quorum replica catalog transfer backup host
             mover      | config capacity catalog membership pacing progress copy groups nodes agreement homes schedule
-            operations | plan tables batch feeds role
+            operations | plan tables batch feeds backup role
             server     | json port access monitoring http api
             """)
     void insideAModuleAPackageUsesOnlyThoseBeforeIt(String module, String lowestFirst) {

@@ -30,7 +30,9 @@ final class SampleValues {
 
     /** The plain types, and those that refuse arbitrary fields. */
     private static final Map<Class<?>, Function<String, Object>> GIVEN = Map.ofEntries(
-            Map.entry(String.class, name -> name),
+            // An order names a restore only from format level 5 on, and its sample keeps the bytes that earlier
+            // releases wrote.
+            Map.entry(String.class, name -> name.equals("restore") ? "" : name),
             Map.entry(byte[].class, name -> name.getBytes(StandardCharsets.UTF_8)),
             Map.entry(int.class, SampleValues::numberOf),
             Map.entry(Integer.class, SampleValues::numberOf),

@@ -69,6 +69,10 @@ public final class DecantClient {
         return new Level(transport);
     }
 
+    public Backups backups() {
+        return new Backups(transport);
+    }
+
     public Repairs repairs() {
         return new Repairs(transport);
     }

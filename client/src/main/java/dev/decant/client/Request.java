@@ -84,10 +84,11 @@ record Request(String method, String target, byte @Nullable [] content, Map<Stri
         return effect != Effect.NONE;
     }
 
-    /** Whether the server may have to read the whole catalog, or thousands of tables, before it answers. */
+    /** Whether the server may have to read the whole catalog, or thousands of tables, or outwait a lease, before it answers. */
     boolean isSurvey() {
         return target.startsWith("/v1/plans")
                 || target.startsWith("/v1/placements")
+                || (changesSomething() && target.matches("/v1/tables/[^/]+/reverts.*"))
                 || (changesSomething()
                         && target.startsWith("/v1/batches")
                         && target.matches("/v1/batches(/[^/]+/(rollback|expire))?"));

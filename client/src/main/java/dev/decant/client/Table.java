@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param keySeparator null unless its keys are ordered
  * @param bytes an estimate of one copy's size, if it was asked for and its nodes answered; otherwise null
  * @param home the one site that takes its conditional writes, or {@link #ANY_HOME}
+ * @param restoring whether it is being restored from a bucket, and is not whole in that server's site yet
+ * @param restoreFailed null, or why it cannot become whole
  */
 public record Table(
         String name,
@@ -24,7 +26,9 @@ public record Table(
         boolean neverServed,
         @Nullable String keySeparator,
         @Nullable Long bytes,
-        String home) {
+        String home,
+        boolean restoring,
+        @Nullable String restoreFailed) {
     /** Every site decides the table's conditions for itself, so two of them can both win. */
     public static final String ANY_HOME = "any";
 

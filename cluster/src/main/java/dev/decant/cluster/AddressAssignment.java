@@ -1,5 +1,6 @@
 package dev.decant.cluster;
 
+import dev.decant.bucket.BucketConfig;
 import dev.decant.cluster.faults.LoopbackAddresses;
 import dev.decant.cluster.layout.Ring;
 import dev.decant.cluster.layout.ServiceProcess;
@@ -22,7 +23,9 @@ final class AddressAssignment {
         this.addresses = addresses;
     }
 
-    Topology topology() {
+    Topology topology(Map<String, BucketConfig> buckets) {
+        Map<String, Map<String, BucketConfig>> bySite = new LinkedHashMap<>();
+        shape.siteNames().forEach(site -> bySite.put(site, buckets));
         List<Ring> rings = shape.ringNames().stream().map(this::ring).toList();
         List<ServiceProcess> services = new ArrayList<>(services(ServiceProcess.Kind.SERVER, shape.servers()));
         services.addAll(services(ServiceProcess.Kind.MOVER, shape.movers()));
@@ -39,7 +42,8 @@ final class AddressAssignment {
                 services,
                 shape.lease(),
                 Optional.empty(),
-                Topology.Waits.local(shape.replaceAfter()));
+                Topology.Waits.local(shape.replaceAfter()),
+                bySite);
     }
 
     private Ring ring(String name) {

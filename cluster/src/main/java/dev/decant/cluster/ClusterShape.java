@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What a local cluster consists of. Begins as the default of {@code decant cluster up}; each setter returns this. */
@@ -98,6 +99,14 @@ public final class ClusterShape {
             names = "--frugal",
             description = "Less CPU in the first minutes, less speed after (default: on few cores without TLS).")
     private @Nullable Boolean frugal;
+
+    @Mixin
+    private BucketOptions bucket = new BucketOptions();
+
+    /** It is to be changed in place. */
+    public BucketOptions bucket() {
+        return bucket;
+    }
 
     public ClusterShape racks(int count) {
         racks = count;
@@ -193,6 +202,7 @@ public final class ClusterShape {
         if (racks != 1) {
             arguments.add("--racks=" + racks);
         }
+        arguments.addAll(bucket.toArguments());
         frugal().ifPresent(chosen -> arguments.add("--frugal=" + chosen));
         return arguments;
     }
@@ -274,6 +284,7 @@ public final class ClusterShape {
             requireWithin("--node-heap", nodeHeapMiB, 192, 31 * 1024);
         }
         checkDelay(delay);
+        bucket.check();
     }
 
     static void checkDelay(Duration roundTrip) {

@@ -72,7 +72,10 @@ public final class LocalCluster implements AutoCloseable {
         try {
             makeRoom(folder);
             LocalClusterFiles clusterFiles = new LocalClusterFiles(
-                    folder, shape, new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom())).topology());
+                    folder,
+                    shape,
+                    new AddressAssignment(shape, LoopbackAddresses.draw(new SecureRandom()))
+                            .topology(shape.bucket().prepare(folder.root())));
             clusterFiles.write();
             return clusterFiles;
         } catch (IOException e) {

@@ -12,6 +12,7 @@ import dev.decant.server.access.ReservationSecrets;
 import dev.decant.server.access.SiteRates;
 import dev.decant.server.api.AuditRoutes;
 import dev.decant.server.api.BackgroundRoutes;
+import dev.decant.server.api.BackupRoutes;
 import dev.decant.server.api.BatchRoutes;
 import dev.decant.server.api.DocumentRoutes;
 import dev.decant.server.api.DocumentWrites;
@@ -53,7 +54,8 @@ final class ApiServer implements ProcessRole {
     ApiServer(SharedComponents components) {
         this.components = components;
         components.store().quorums().runsOn(components.config().advertisedHost());
-        this.role = new ServerRole(components.ports(), components.settings(), components.store(), aside("patcher"));
+        this.role = new ServerRole(
+                components.ports(), components.settings(), components.store(), aside("patcher"), components.buckets());
         Ports ports = components.ports();
         SiteRates rates = new RateDivision(ports.loop(), ports.metadata())
                 .at(
@@ -95,7 +97,8 @@ final class ApiServer implements ProcessRole {
                                 components.settings().site())),
                 new OpsRoutes(loop, writes, parser, renderer, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents(), role.counts(), renderer),
-                new TableRoutes(role.tables(), role.homes(), components.ports()),
+                new BackupRoutes(role.backups()),
+                new TableRoutes(role.tables(), role.homes(), role.backups(), components.ports()),
                 new FeedRoutes(role.feeds(), writes.secrets(), renderer),
                 new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),

@@ -3,6 +3,7 @@ package dev.decant.server;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.decant.bucket.BucketConfig;
 import dev.decant.mover.config.Limits;
 import dev.decant.server.json.Json;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * The configuration file of an API server or a mover. docs/deploy.md describes each field.
@@ -35,7 +38,8 @@ public record Config(
         List<String> revokedTokensSha256,
         Tls tls,
         Boolean allowPlaintext,
-        StoreConfig store) {
+        StoreConfig store,
+        Map<String, BucketConfig> buckets) {
     public static final Duration LEAST_REPLACE_AFTER = Duration.ofSeconds(5);
 
     /** What to do with a cluster on Cassandra, for each place that refuses one. */
@@ -61,6 +65,8 @@ public record Config(
         replaceAfter = requireNonNullElse(replaceAfter, Limits.STANDARD.replaceAfter());
         revokedTokensSha256 = requireNonNullElse(revokedTokensSha256, List.of());
         allowPlaintext = requireNonNullElse(allowPlaintext, false);
+        buckets = requireNonNullElse(buckets, Map.of());
+        require(buckets.values().stream().allMatch(Objects::nonNull), "give each bucket a folder or an endpoint");
         require(name == null || name.matches(NAME), "name must match " + NAME);
         require(site != null && sites != null && sites.contains(site), "give the sites, and as site one of them");
         require(store != null, "give the store");
@@ -104,7 +110,8 @@ public record Config(
                 revokedTokensSha256,
                 tls,
                 allowPlaintext || plaintext,
-                store);
+                store,
+                buckets);
     }
 
     /** What the file may leave to the flags is checked here, before anything starts. */

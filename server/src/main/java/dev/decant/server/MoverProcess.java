@@ -9,6 +9,7 @@ import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.server.access.RateDivision;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.TokenShares;
+import dev.decant.server.monitoring.BackupGauges;
 import dev.decant.server.monitoring.NodeGauges;
 import dev.decant.server.monitoring.SiteGauges;
 import dev.decant.server.monitoring.SiteReports;
@@ -22,6 +23,7 @@ final class MoverProcess implements ProcessRole {
     private final SiteRegistry sites;
     private final SiteReports reports;
     private final SiteGauges gauges;
+    private final BackupGauges backupGauges;
     private final PeriodicTask reporting;
     private final PeriodicTask watchingNodes;
     private final RateDivision rates;
@@ -32,7 +34,8 @@ final class MoverProcess implements ProcessRole {
     MoverProcess(SharedComponents components) {
         Ports ports = components.ports();
         Limits limits = components.settings().limits();
-        role = new MoverRole(ports, components.settings(), components.store());
+        role = new MoverRole(ports, components.settings(), components.store(), components.buckets());
+        backupGauges = new BackupGauges(components.meters());
         sites = components.settings().siteRegistry();
         reports = components.reports();
         rates = new RateDivision(ports.loop(), ports.metadata());
@@ -51,6 +54,7 @@ final class MoverProcess implements ProcessRole {
 
     private CompletableFuture<Void> report() {
         gauges.showMoves(role.longestAtEachStep());
+        backupGauges.show(role.backupAges());
         return CompletableFuture.allOf(
                 reports.processes()
                         .whenComplete((read, failure) -> reachesCatalog = failure == null)

@@ -1,5 +1,6 @@
 package dev.decant.server;
 
+import dev.decant.bucket.ConfiguredBuckets;
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.config.Settings;
@@ -171,7 +172,16 @@ public final class ServerProcess {
         SiteReports reports = new SiteReports(
                 ports, settings, () -> Set.copyOf(settings.placements().open()));
         return new SharedComponents(
-                config, settings, ports, store, new NodeMonitor(store), authorizer, firstToken, reports, meters);
+                config,
+                settings,
+                ports,
+                store,
+                ConfiguredBuckets.open(config.buckets(), loop),
+                new NodeMonitor(store),
+                authorizer,
+                firstToken,
+                reports,
+                meters);
     }
 
     /**

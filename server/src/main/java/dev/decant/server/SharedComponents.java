@@ -7,6 +7,7 @@ import dev.decant.server.http.Authorizer;
 import dev.decant.server.monitoring.NodeMonitor;
 import dev.decant.server.monitoring.SiteReports;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.port.Buckets;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 
 /** What every process has, and builds its {@link ProcessRole} from. */
@@ -15,6 +16,7 @@ record SharedComponents(
         Settings settings,
         Ports ports,
         StoreClient store,
+        Buckets buckets,
         NodeMonitor nodes,
         Authorizer authorizer,
         FirstToken firstToken,

@@ -67,6 +67,7 @@ class OpenApiTest {
                             "/v1/tables/{table}/moves/{id}/cancel",
                             "/v1/tables/{table}/moves/{id}/promote",
                             "/v1/tables/{table}/moves/{id}/expire",
+                            "/v1/tables/{table}/reverts",
                             "/v1/batches",
                             "/v1/batches/{name}/cancel",
                             "/v1/batches/{name}/rollback",

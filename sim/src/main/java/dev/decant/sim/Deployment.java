@@ -9,6 +9,7 @@ import dev.decant.mover.config.Settings;
 import dev.decant.operations.role.ClusterFounder;
 import dev.decant.operations.role.MoverRole;
 import dev.decant.operations.role.ServerRole;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Event;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
@@ -16,6 +17,7 @@ import dev.decant.protocol.support.Async;
 import dev.decant.sim.machine.Machine;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.port.Buckets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +31,11 @@ import java.util.stream.Stream;
 /** The production roles, running in every site of a world. They are named like {@code east-s1} and {@code east-m1}. */
 public final class Deployment {
     /** So many servers and movers in each site. */
-    public record Shape(int servers, int movers, Duration lease, Limits limits) {}
+    public record Shape(int servers, int movers, Duration lease, Limits limits, boolean hasBucket) {
+        public Shape(int servers, int movers, Duration lease, Limits limits) {
+            this(servers, movers, lease, limits, false);
+        }
+    }
 
     private static final List<String> EVENT_NAMES = Stream.of(Event.values())
             .map(event -> event.name().toLowerCase(Locale.ROOT).replace('_', '-'))
@@ -135,8 +141,12 @@ public final class Deployment {
 
     private ServerRole startServer(Machine machine) {
         SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine), shape.lease());
-        ServerRole role =
-                new ServerRole(store.ports(), settings(machine, store.ports(), store.client()), store.client());
+        ServerRole role = new ServerRole(
+                store.ports(),
+                settings(machine, store.ports(), store.client()),
+                store.client(),
+                Aside.none(machine),
+                bucketsOf(machine));
         clients.put(role, store.client());
         Async.detach(role.sites()
                 .whenActive()
@@ -149,9 +159,14 @@ public final class Deployment {
 
     private MoverRole startMover(Machine machine) {
         SimulatedStore.Connection store = world.connect(machine, world.eventsOf(machine), shape.lease());
-        MoverRole role = new MoverRole(store.ports(), settings(machine, store.ports(), store.client()), store.client());
+        MoverRole role = new MoverRole(
+                store.ports(), settings(machine, store.ports(), store.client()), store.client(), bucketsOf(machine));
         machine.execute(role::start);
         return role;
+    }
+
+    private Buckets bucketsOf(Machine machine) {
+        return shape.hasBucket() ? world.nodes().bucket().seenFrom(machine) : Buckets.NONE;
     }
 
     private Settings settings(Machine machine, Ports ports, StoreClient store) {

@@ -11,6 +11,7 @@ import dev.decant.sim.campaign.Seeds;
 import dev.decant.sim.campaign.SimCommand;
 import dev.decant.sim.campaign.Simulator;
 import dev.decant.sim.campaign.Summary;
+import dev.decant.sim.run.Run;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -48,6 +49,15 @@ class SeedsTest {
                 .isEmpty();
         assertThat(summary.neverReached()).isSubsetOf(SELDOM_TAKEN);
         assertThat(summary.moves()).isGreaterThan(1_000);
+    }
+
+    @Test
+    @Tag("slow")
+    void everyPointThatIsDoneRestoresWhatItsSiteHadAcknowledged() throws Exception {
+        Summary summary = run(new Seeds(Run.FIRST_WITH_BACKUPS, 20));
+
+        assertThat(summary.failures()).isEmpty();
+        assertThat(summary.paths().get("restore-checked")).isGreaterThan(100);
     }
 
     /** There, identity hashes and the order of {@code Set.of} differ, and one thread takes the seeds in turn. */

@@ -2,6 +2,7 @@ package dev.decant.storage;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.decant.bucket.BucketConfig;
 import dev.decant.server.json.Json;
 import dev.decant.store.catalog.StoreAccess;
 import dev.decant.store.format.NodeRef;
@@ -11,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +42,8 @@ public record StorageConfig(
         WireCredentials credentials,
         Integer cacheMiB,
         List<String> retired,
-        Duration stopPatience) {
+        Duration stopPatience,
+        Map<String, BucketConfig> buckets) {
     public static final Duration STOP_PATIENCE = Duration.ofMinutes(10);
 
     private static final String NAME = "[a-zA-Z0-9][a-zA-Z0-9_.-]{0,127}";
@@ -48,6 +52,8 @@ public record StorageConfig(
 
     public StorageConfig {
         rack = requireNonNullElse(rack, "");
+        buckets = requireNonNullElse(buckets, Map.of());
+        require(buckets.values().stream().allMatch(Objects::nonNull), "give each bucket a folder or an endpoint");
         seeds = requireNonNullElse(seeds, List.of());
         retired = requireNonNullElse(retired, List.of());
         lease = requireNonNullElse(lease, Duration.ofSeconds(10));

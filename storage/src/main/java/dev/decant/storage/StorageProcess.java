@@ -1,5 +1,6 @@
 package dev.decant.storage;
 
+import dev.decant.bucket.ConfiguredBuckets;
 import dev.decant.budget.WorkBudget;
 import dev.decant.os.FolderLock;
 import dev.decant.os.ShortSlices;
@@ -81,7 +82,14 @@ final class StorageProcess {
         disks = new RocksDisks(setup, Proofs.ofMachine(), loop, diskBudget, diskBudget);
         network = new WireNetwork(loop, config.credentials());
         files = new WireFiles(config.node().address(), config.credentials(), budget::charge);
-        NodePorts ports = new NodePorts(loop, network, files, disks, workers, new LoggingEventListener(meters));
+        NodePorts ports = new NodePorts(
+                loop,
+                network,
+                files,
+                disks,
+                workers,
+                new LoggingEventListener(meters),
+                ConfiguredBuckets.open(config.buckets(), loop));
         loop.reportBugsTo(ports.events());
         node = onLoop(() -> new StoreNode(
                         ports,

@@ -2,14 +2,10 @@ package dev.decant.cli.verb;
 
 import dev.decant.cli.terminal.ExitCode;
 import dev.decant.cli.terminal.Units;
-import java.nio.file.Path;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
-/** What a backup and a restore both take: where, which tables, and how fast. */
+/** What a backup and a restore both take: which tables, and how fast. */
 final class BackupOptions {
-    @Parameters(paramLabel = "FOLDER", description = "The backup's folder.")
-    Path folder;
 
     @Option(names = "--table", paramLabel = "TABLE", description = "Only this table (default: all).")
     String table;

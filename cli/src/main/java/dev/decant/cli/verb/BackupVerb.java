@@ -13,6 +13,7 @@ import dev.decant.client.Status;
 import dev.decant.client.Table;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,16 +28,19 @@ import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
-        description = "Save live tables to a new folder. Run it again to go on where it stopped.",
+        description =
+                "Back tables up to a bucket, or save them to a new folder. Run that again to go on where it stopped.",
         footer = """
 
                 Examples:
+                  decant backup schedule hourly --bucket main
                   decant backup /backups/2027-01-05
                   decant backup /backups/reviews --prefix reviews: --rate 50MB/s""")
-public final class BackupVerb implements Callable<Void> {
+public final class BackupVerb extends BucketBackupVerbs implements Callable<Void> {
     /** Before compression. With a page more, it bounds both the memory and what an interruption costs. */
     private static final int PART_BYTES = 8 << 20;
 
@@ -44,6 +48,10 @@ public final class BackupVerb implements Callable<Void> {
     private static final Duration POLL = Duration.ofMillis(250);
 
     private record Result(int tables, String site, String began, DocumentCounter.Total copied) {}
+
+    /** Optional only for the sake of the verbs that take none. */
+    @Parameters(paramLabel = "FOLDER", arity = "0..1", description = "The backup's folder.")
+    private Path folder;
 
     @Mixin
     private BackupOptions options;
@@ -60,6 +68,9 @@ public final class BackupVerb implements Callable<Void> {
 
     @Override
     public Void call() throws IOException {
+        if (folder == null) {
+            throw ExitCode.USAGE.because("give a FOLDER, or a verb. See: decant backup --help");
+        }
         DocumentCounter tally = options.newTally();
         BackupFolder backup = beginOrResume();
         saveAllThatAnswer(backup, tally);
@@ -67,15 +78,14 @@ public final class BackupVerb implements Callable<Void> {
         session.show(
                 new Result(backup.tables().size(), header.site(), header.began(), tally.total()),
                 it -> "%s holds %s, with every write that %s acknowledged before %s. This run copied %s."
-                        .formatted(
-                                options.folder, Units.count(it.tables(), "table"), it.site(), it.began(), it.copied()));
+                        .formatted(folder, Units.count(it.tables(), "table"), it.site(), it.began(), it.copied()));
         return null;
     }
 
     /** Only within one site is a scan sure to show every earlier write, so a backup stays in the one where it began. */
     private BackupFolder beginOrResume() throws IOException {
         String selection = options.selection();
-        var backup = new BackupFolder(options.folder);
+        var backup = new BackupFolder(folder);
         Status source = session.client().status().execute();
         Header header = backup.header();
         if (header == null) {
@@ -86,18 +96,18 @@ public final class BackupVerb implements Callable<Void> {
             throw ExitCode.REFUSED.because(
                     "%s is a backup of cluster %s, and this server %s. Ask another, or use a new folder"
                             .formatted(
-                                    options.folder,
+                                    folder,
                                     header.cluster(),
                                     source.cluster() == null
                                             ? "is too old to name its own"
                                             : "is of " + source.cluster()));
         } else if (!header.site().equals(source.site()) || !header.selection().equals(selection)) {
             throw ExitCode.REFUSED.because("%s is a backup of %s in %s. Ask for that, or use a new folder"
-                    .formatted(options.folder, header.selection(), header.site()));
+                    .formatted(folder, header.selection(), header.site()));
         } else if (backup.tables().stream().allMatch(backup::isWhole)) {
             // A nightly job that reuses its folder must not be told that it has saved today's data.
             throw ExitCode.REFUSED.because(
-                    "%s is a finished backup from %s. Use a new folder".formatted(options.folder, header.began()));
+                    "%s is a finished backup from %s. Use a new folder".formatted(folder, header.began()));
         } else {
             backup.verify(backup.tables());
         }

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "restore",
@@ -53,6 +54,9 @@ public final class RestoreVerb implements Callable<Void> {
     private record Target(Table table, Progress progress) {}
 
     private record Result(int tables, DocumentCounter.Total copied) {}
+
+    @Parameters(paramLabel = "FOLDER", description = "The backup's folder.")
+    private Path folder;
 
     @Mixin
     private BackupOptions options;
@@ -103,7 +107,7 @@ public final class RestoreVerb implements Callable<Void> {
         if (onlyCheck) {
             change.show(tables, all -> "Found no damage in " + Units.count(all.size(), "table") + ".");
         } else {
-            log = new RestoreLog(progressFile == null ? options.folder.resolve("restores") : progressFile);
+            log = new RestoreLog(progressFile == null ? folder.resolve("restores") : progressFile);
             site = change.client().status().execute().site();
             try {
                 restore(tables, tally);
@@ -155,9 +159,9 @@ public final class RestoreVerb implements Callable<Void> {
         if (newName != null && options.table == null) {
             throw ExitCode.USAGE.because("--as needs --table");
         }
-        backup = new BackupFolder(options.folder);
+        backup = new BackupFolder(folder);
         if (backup.header() == null) {
-            throw ExitCode.REFUSED.because(options.folder + " holds no backup");
+            throw ExitCode.REFUSED.because(folder + " holds no backup");
         }
         List<SavedTable> tables = backup.tables().stream()
                 .filter(it -> options.selects(it.name()))

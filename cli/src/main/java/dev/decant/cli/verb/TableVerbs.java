@@ -25,12 +25,17 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "table", description = "Create, list, inspect and delete tables.", footer = """
+@Command(
+        name = "table",
+        description = "Create, list, inspect and delete tables.",
+        footer = """
 
                 Examples:
                   decant table create reviews --placement hot --shards 16
                   decant table list reviews:
-                  decant table delete reviews --retain 7d""")
+                  decant table revert reviews --at 2027-01-05T09:00:00Z --dry-run
+          decant table delete reviews --retain 7d""",
+        subcommands = {TableRestoreVerb.class, TableRevertVerb.class})
 public final class TableVerbs {
     static final String HOME =
             "The one site that takes conditional writes (default: the placement's first). With 'any' all do, and two can both win.";
@@ -198,7 +203,7 @@ public final class TableVerbs {
         return watch.until(session, following(session, ordered), t -> t.primary() != null, TableVerbs::creation);
     }
 
-    private static Call<Table> following(ChangeSession session, Table ordered) {
+    static Call<Table> following(ChangeSession session, Table ordered) {
         return find(session, ordered.name())
                 .map(now -> now.filter(it -> it.id().equals(ordered.id()))
                         .orElseThrow(() -> ExitCode.FAILED.because(ordered.name() + " has been deleted meanwhile")));
@@ -291,6 +296,9 @@ public final class TableVerbs {
                 .row("primary", primary(table))
                 .row("home", table.home())
                 .row("usage", usage);
+        if (table.restoring() || table.restoreFailed() != null) {
+            columns.row("restore", table.restoreFailed() == null ? "under way" : "failed: " + table.restoreFailed());
+        }
         if (table.keySeparator() != null) {
             columns.row("key separator", table.keySeparator());
         }

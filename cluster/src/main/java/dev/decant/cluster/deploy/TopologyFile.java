@@ -3,6 +3,7 @@ package dev.decant.cluster.deploy;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import dev.decant.bucket.BucketConfig;
 import dev.decant.cluster.ClusterException;
 import dev.decant.cluster.layout.JvmSize;
 import dev.decant.cluster.layout.Ring;
@@ -54,6 +55,7 @@ record TopologyFile(
         String catalogRing,
         Map<String, JvmSize> sizes,
         Map<String, Site> sites,
+        Map<String, BucketConfig> buckets,
         List<String> retired,
         @Nullable String upgradeFrom,
         @Nullable String cluster) {
@@ -104,10 +106,19 @@ record TopologyFile(
         }
     }
 
-    /** @param racks the storage hosts of each rack, or none */
-    record Site(Map<String, List<String>> rings, Map<String, List<String>> racks, HostGroup servers, HostGroup movers) {
+    /**
+     * @param racks the storage hosts of each rack, or none
+     * @param buckets those of the topology's buckets that this site reaches at another address, or with other keys
+     */
+    record Site(
+            Map<String, List<String>> rings,
+            Map<String, List<String>> racks,
+            HostGroup servers,
+            HostGroup movers,
+            Map<String, BucketConfig> buckets) {
         Site {
             racks = requireNonNullElse(racks, Map.of());
+            buckets = requireNonNullElse(buckets, Map.of());
             require(rings != null && servers != null && movers != null, "a site needs rings, servers and movers");
         }
 
@@ -148,6 +159,7 @@ record TopologyFile(
         require(replaceAfter.compareTo(Config.LEAST_REPLACE_AFTER) >= 0, "replaceAfter must be at least 5s");
         paths = requireNonNullElse(paths, new Paths(null, null, null, null, null));
         sizes = requireNonNullElse(sizes, Map.of());
+        buckets = requireNonNullElse(buckets, Map.of());
         retired = requireNonNullElse(retired, List.of());
     }
 
@@ -179,6 +191,7 @@ record TopologyFile(
                 catalogRing,
                 sizes,
                 sites,
+                buckets,
                 retired,
                 upgradeFrom,
                 cluster);
@@ -190,7 +203,7 @@ record TopologyFile(
 
     private void check() {
         List<String> rings = ringNames();
-        Stream.of(List.of(name), rings, placements.keySet(), sites.keySet())
+        Stream.of(List.of(name), rings, placements.keySet(), sites.keySet(), buckets.keySet())
                 .flatMap(Collection::stream)
                 .forEach(word ->
                         require(word != null && word.matches(NAME), "the name " + word + " must match " + NAME));
@@ -243,7 +256,22 @@ record TopologyFile(
                 services,
                 lease,
                 Optional.ofNullable(cluster),
-                new Topology.Waits(replaceAfter, Topology.Waits.USUAL.stopPatience()));
+                new Topology.Waits(replaceAfter, Topology.Waits.USUAL.stopPatience()),
+                bucketsBySite());
+    }
+
+    private Map<String, Map<String, BucketConfig>> bucketsBySite() {
+        Map<String, Map<String, BucketConfig>> bySite = new LinkedHashMap<>();
+        sites.forEach((site, parts) -> {
+            require(
+                    buckets.keySet().containsAll(parts.buckets().keySet()),
+                    "site " + site + " has a bucket that is not listed under buckets");
+            Map<String, BucketConfig> own = new LinkedHashMap<>(buckets);
+            own.putAll(parts.buckets());
+            require(!own.containsValue(null), "give each bucket a folder or an endpoint");
+            bySite.put(site, own);
+        });
+        return bySite;
     }
 
     private List<String> ringNames() {

@@ -70,6 +70,7 @@ public record ServiceFiles(
         config.put("allowPlaintext", !credentials.secure());
 
         config.put("store", new StoreFiles(topology, credentials).accessOf(service, folder));
+        topology.addBuckets(service.site(), config);
         return config;
     }
 }

@@ -45,6 +45,7 @@ public record StoreFiles(Topology topology, Credentials credentials) {
         config.put("stopPatience", topology.waits().stopPatience());
         config.put("credentials", credentialsIn(launch.folder()));
         config.put("cacheMiB", size.heapMiB());
+        topology.addBuckets(node.site(), config);
         return files.addJson(NODE_CONFIG, config)
                 .command(
                         size.optionsWithSmallStart(),

@@ -1,5 +1,6 @@
 package dev.decant.cluster.layout;
 
+import dev.decant.bucket.BucketConfig;
 import dev.decant.mover.config.Limits;
 import dev.decant.storage.StorageConfig;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Set;
  * @param placements the ring of each placement
  * @param coldPlacements those that trade the speed of reads for disk space
  * @param cluster the id that {@code decant init} gave it, once that is known
+ * @param buckets by site, and then by name
  */
 public record Topology(
         String name,
@@ -29,7 +31,8 @@ public record Topology(
         Duration lease,
 
         Optional<String> cluster,
-        Waits waits) {
+        Waits waits,
+        Map<String, Map<String, BucketConfig>> buckets) {
 
     /**
      * @param replaceAfter how long a node is down before its replicas are rebuilt elsewhere
@@ -56,7 +59,8 @@ public record Topology(
                 services,
                 lease,
                 Optional.of(id),
-                waits);
+                waits,
+                buckets);
     }
 
     public Topology withProcesses(List<Ring> otherRings, List<ServiceProcess> otherServices) {
@@ -71,10 +75,18 @@ public record Topology(
                 otherServices,
                 lease,
                 cluster,
-                waits);
+                waits,
+                buckets);
     }
 
     public List<String> remainingSites() {
         return sites.stream().filter(site -> !retired.contains(site)).toList();
+    }
+
+    /** Adds nothing for a site without buckets, as release 0.7.0 refuses the field. */
+    void addBuckets(String site, Map<String, Object> config) {
+        if (!buckets.getOrDefault(site, Map.of()).isEmpty()) {
+            config.put("buckets", buckets.get(site));
+        }
     }
 }

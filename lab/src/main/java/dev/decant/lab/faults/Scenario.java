@@ -1,6 +1,7 @@
 package dev.decant.lab.faults;
 
 import dev.decant.lab.faults.scenario.BacklogScenarios;
+import dev.decant.lab.faults.scenario.BackupsUnderFaults;
 import dev.decant.lab.faults.scenario.BadDisks;
 import dev.decant.lab.faults.scenario.CrashScenarios;
 import dev.decant.lab.faults.scenario.CredentialChange;
@@ -68,6 +69,7 @@ public enum Scenario {
     ROUNDS(ScenarioClusterShape.REPLICAS, RoundsUnderFaults::inEverySite),
     HOME(ScenarioClusterShape.REPLICAS, RoundsUnderFaults::atHome),
     ERASURE(ScenarioClusterShape.REPLICAS, Erasure::run),
+    BACKUPS(ScenarioClusterShape.REPLICAS, BackupsUnderFaults::run),
     GROWING_RING(ScenarioClusterShape.RACKS, GrowingRing::run),
     NEW_MACHINES(ScenarioClusterShape.RACKS, NewMachines::run),
     GIVEN_UP_NODE(ScenarioClusterShape.RACKS, GivenUpNode::run),

@@ -93,7 +93,7 @@ public final class ReviewDocuments {
     }
 
     /** The same inside a batch or a scan, where equal JSON is enough. */
-    static long identifyJson(String table, int key, byte[] document) {
+    public static long identifyJson(String table, int key, byte[] document) {
         long exact = identify(table, key, document);
         if (exact != 0) {
             return exact;

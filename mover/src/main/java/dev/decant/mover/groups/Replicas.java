@@ -1,6 +1,8 @@
 package dev.decant.mover.groups;
 
+import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
@@ -128,6 +130,26 @@ public final class Replicas {
                         turn,
                         errand,
                         wanted));
+    }
+
+    /** The same for any work. One shard prefers the same replica each time. */
+    public <T> CompletableFuture<T> atReader(
+            Shard shard, Function<Holder, CompletableFuture<T>> work, BooleanSupplier wanted) {
+        List<T> result = new ArrayList<>();
+        return atReader(
+                        shard,
+                        shard.hashCode(),
+                        List.of(),
+                        reader -> work.apply(reader).thenAccept(result::add).thenApply(done -> Outcome.DONE),
+                        wanted)
+                .thenApply(done -> result.get(result.size() - 1));
+    }
+
+    /** Fails unless a quorum of the shard shows what the storage owes, as it must for a client's read. */
+    public CompletableFuture<?> requireProven(Storage storage, Shard shard, Owed owed) {
+        return store.rows()
+                .checkedBy(new ProvenReads(this, owed))
+                .read(storage, new Key(shard.range().from(), "proof"));
     }
 
     private CompletableFuture<Outcome> atFirstOf(

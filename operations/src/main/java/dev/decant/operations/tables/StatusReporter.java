@@ -62,7 +62,9 @@ final class StatusReporter {
                 latest,
                 wasNeverServed(incarnation),
                 incarnation.separator(),
-                facts.homeOf(incarnation).shown()));
+                facts.homeOf(incarnation).shown(),
+                facts.restoreOf(incarnation).isAwaitedIn(settings.site()),
+                facts.restoreOf(incarnation).failureIn(settings.site())));
     }
 
     /** A site that was added later has no part in a purge that was over by then. */

@@ -106,6 +106,16 @@ public final class TableCommandQueue {
     }
 
     CompletableFuture<TableFacts> place(TableFacts facts, Order order, Step first) {
+        // A collection could drop a marker before the file with the document that it deletes has been loaded.
+        if (order.kind() == Order.Kind.MOVE
+                && facts.incarnationOf(order.rank())
+                        .filter(it -> facts.restoreOf(it).isOpen())
+                        .isPresent()) {
+            throw new RequestRefused(
+                    RequestRefused.Kind.CONFLICT,
+                    "table-restoring",
+                    "table " + facts.table() + " can be moved once it has been restored in every site");
+        }
         long floor = facts.incarnationOf(order.rank())
                 .map(TableIncarnation::versionFloor)
                 .orElse(order.versionFloor());

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /** Creates, shows and deletes tables. {@code by} names the operator, for the record. */
@@ -64,6 +65,16 @@ public final class TableCommands {
     /** For one incarnation it creates nothing: it is refused unless that table is there. */
     public CompletableFuture<Created> create(
             TableRef which, TableRequest request, Optional<String> idempotencyKey, String by) {
+        return create(which, request, idempotencyKey, by, incarnation -> Async.done());
+    }
+
+    /** @param first is done before a creation is written, and is told which incarnation that would make */
+    public CompletableFuture<Created> create(
+            TableRef which,
+            TableRequest request,
+            Optional<String> idempotencyKey,
+            String by,
+            IntFunction<CompletableFuture<Void>> first) {
         String table = which.name();
         String key = TableCommandQueue.digest("creation", idempotencyKey);
         return commandQueue.change(table, facts -> {
@@ -76,18 +87,22 @@ public final class TableCommands {
                             facts,
                             key,
                             order -> order.target()
-                                    .filter(it -> request.isMetBy(it) && request.allowsHome(it.firstHome()))
+                                    .filter(it -> order.restore().equals(request.restore())
+                                            && request.isMetBy(it)
+                                            && request.allowsHome(it.firstHome()))
                                     .isPresent())
                     .thenCompose(earlier -> earlier.isPresent()
                             ? repeated(facts, request, earlier.get())
                             : commandQueue
                                     .lookForPlacement(Optional.of(request.placement()))
-                                    .thenCompose(looked -> createOnce(facts, request, commandQueue.origin(by, key))));
+                                    .thenCompose(
+                                            looked -> createOnce(facts, request, commandQueue.origin(by, key), first)));
         });
     }
 
     /** A name that is used again asks every site for the key, as one may have found the earlier table. It needs them all anyway. */
-    private CompletableFuture<Created> createOnce(TableFacts facts, TableRequest request, Order.Origin origin) {
+    private CompletableFuture<Created> createOnce(
+            TableFacts facts, TableRequest request, Order.Origin origin, IntFunction<CompletableFuture<Void>> first) {
         String table = facts.table();
         String key = origin.idempotencyKey();
         boolean isThere = facts.current().isPresent();
@@ -96,13 +111,20 @@ public final class TableCommands {
                     if (earlier.incarnation().filter(facts::hasEnded).isPresent()) {
                         throw tableDeleted();
                     }
-                    if (request.versionFloor() != 0 && isThere) {
+                    if (isThere
+                            && !request.restore().isEmpty()
+                            && facts.restoreOf(facts.current().orElseThrow())
+                                    .expectedSource()
+                                    .equals(Optional.of(request.restore()))) {
+                        return existing(facts, request, key);
+                    }
+                    if ((request.versionFloor() != 0 || !request.restore().isEmpty()) && isThere) {
                         throw new RequestRefused(
                                 RequestRefused.Kind.CONFLICT, "table-exists", "table " + table + " is there already");
                     }
                     // Only now, or a repeat would be refused once its placement has been removed.
                     String fullName = commandQueue.resolve(request.placement());
-                    return isThere ? existing(facts, request, key) : begin(facts, fullName, request, origin);
+                    return isThere ? existing(facts, request, key) : begin(facts, fullName, request, origin, first);
                 }));
     }
 
@@ -186,7 +208,11 @@ public final class TableCommands {
     }
 
     private CompletableFuture<Created> begin(
-            TableFacts facts, String placement, TableRequest request, Order.Origin origin) {
+            TableFacts facts,
+            String placement,
+            TableRequest request,
+            Order.Origin origin,
+            IntFunction<CompletableFuture<Void>> before) {
         OrderRank rank = OrderRank.of(nextIncarnation(facts), 1, OrderRank.newId(ports.loop()));
         Order order = new Order(
                 rank,
@@ -201,8 +227,13 @@ public final class TableCommands {
         Step first = Safeguard.CREATION_CONFIRMS_MIRRORING.holds() ? Step.MIRRORING : Step.PROMOTED;
         return HomeCommands.firstHome(ports, settings, placement, request.home())
                 .thenCompose(home -> sizer.seat(order.target().orElseThrow().withFirstHome(home), Optional.empty()))
+                .thenCompose(seated -> before.apply(rank.incarnation()).thenApply(done -> seated))
                 .thenCompose(seated -> commandQueue.place(
-                        facts, order.withTarget(seated).withVersionFloor(request.versionFloor()), first))
+                        facts,
+                        order.withTarget(seated)
+                                .withVersionFloor(request.versionFloor())
+                                .restoring(request.restore()),
+                        first))
                 .thenCompose(statuses::ofTable)
                 .thenApply(it -> new Created(it, true));
     }
@@ -254,10 +285,11 @@ public final class TableCommands {
         // A rival with another home may have won. A home that has been changed since says nothing against this call.
         requireHome(facts, request, facts.homeOf(facts.current().orElseThrow()).first());
         return statuses.ofTable(facts)
-                .thenCompose(it ->
-                        creation.order().versionFloor() == 0 || it.primary().isEmpty()
-                                ? CompletableFuture.completedFuture(it)
-                                : forRestore(facts, it, creation))
+                .thenCompose(it -> creation.order().versionFloor() == 0
+                                || !request.restore().isEmpty()
+                                || it.primary().isEmpty()
+                        ? CompletableFuture.completedFuture(it)
+                        : forRestore(facts, it, creation))
                 .thenApply(it -> new Created(it, false));
     }
 
@@ -279,7 +311,9 @@ public final class TableCommands {
                     table.move(),
                     false,
                     table.separator(),
-                    table.home()));
+                    table.home(),
+                    table.isRestoring(),
+                    table.restoreFailure()));
         }
         // A site that has joined since never gives one. Whoever promoted the creation had all that there are.
         return commandQueue.inEverySite(table.table().name(), creation.order()).thenApply(known -> {

@@ -11,8 +11,14 @@ import java.util.Optional;
  * @param versionFloor see {@link dev.decant.protocol.catalog.Order}. A table that is there cannot be given one, and is refused. A restore may
  *     begin only when a repeat of the call shows a primary, as no write can then be below the floor
  * @param home a site, or {@link TableHome#ANY}. Without one, a new table gets the first of its placement's sites
+ * @param restore see {@link dev.decant.protocol.catalog.Order}
  */
-public record TableRequest(String placement, int shards, String separator, long versionFloor, Optional<String> home) {
+public record TableRequest(
+        String placement, int shards, String separator, long versionFloor, Optional<String> home, String restore) {
+    public TableRequest(String placement, int shards, String separator, long versionFloor, Optional<String> home) {
+        this(placement, shards, separator, versionFloor, home, "");
+    }
+
     public TableRequest(String placement, int shards, String separator, long versionFloor) {
         this(placement, shards, separator, versionFloor, Optional.empty());
     }

@@ -21,4 +21,6 @@ public record TableStatus(
         Optional<MoveStatus> move,
         boolean neverServed,
         String separator,
-        String home) {}
+        String home,
+        boolean isRestoring,
+        Optional<String> restoreFailure) {}

@@ -185,6 +185,48 @@ public sealed interface Fact {
         }
     }
 
+    /** A step of the table's restore, or the start of a revert: see {@link TableRestore}. Its row lies where those of homes do. */
+    record OfRestore(int incarnation, Stage stage, String detail) implements Fact {
+        /** What the fact says, and what its detail is. */
+        public enum Stage implements Coded {
+            /** Rows may have been written, from that source. */
+            BEGUN(1),
+            /** That site has all rows. */
+            WHOLE_IN(2),
+            /** Every site has. It has no detail. */
+            WHOLE(3),
+            /** For that cause. */
+            FAILED(4),
+            /** A revert has begun at that timestamp, in hex. */
+            REVERTED(5);
+
+            private final int code;
+
+            Stage(int code) {
+                this.code = code;
+            }
+
+            @Override
+            public int code() {
+                return code;
+            }
+        }
+
+        @Override
+        public OrderRank rank() {
+            return OrderRank.aboveAll(incarnation);
+        }
+
+        @Override
+        public MetadataRow toRow() {
+            boolean isOneOfSeveral = stage == Stage.WHOLE_IN || stage == Stage.REVERTED;
+            return line(
+                    rank(),
+                    "x" + stage.code() + (isOneOfSeveral ? detail : ""),
+                    RecordCodec.out().code(stage).text(detail));
+        }
+    }
+
     private static MetadataRow line(OrderRank rank, String detail, RecordCodec.Out value) {
         return new MetadataRow(rank.key() + detail, STAMP, value.seal());
     }
@@ -211,6 +253,7 @@ public sealed interface Fact {
                             new HomeClaim(in.integer(), in.text()),
                             in.code(OfHome.Stage.class),
                             in.list(RecordCodec.In::text));
+                case 'x' -> new OfRestore(rank.incarnation(), in.code(OfRestore.Stage.class), in.text());
                 case 'e' -> new Elapsed(rank, detail);
                 case 'r' -> detail.isEmpty() ? new Released(rank) : new Switched(rank, detail);
                 case 'w' -> rank.equals(Forgotten.NO_ORDER) ? new Forgotten((int) row.stamp()) : new Waived(rank);

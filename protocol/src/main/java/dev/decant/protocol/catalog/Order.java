@@ -18,6 +18,7 @@ import java.util.Optional;
  * @param versionFloor 0, or a timestamp that all new writes go above, as the table is restored with versions up to it.
  *     Every later order repeats it, since the creation is pruned
  * @param markerFloor 0, or the timestamp up to which this order or an earlier one collects deletion markers. It is repeated too
+ * @param restore empty, or for a creation, the point in a bucket that fills the table: see {@link TableRestore}
  */
 public record Order(
         OrderRank rank,
@@ -28,7 +29,8 @@ public record Order(
         Origin origin,
         List<Spared> spared,
         long versionFloor,
-        long markerFloor) {
+        long markerFloor,
+        String restore) {
     private static final String CANCEL_BY_BATCH = "batch-cancel-";
 
     /** An old copy, and the order whose {@code retain} it is kept for. */
@@ -60,6 +62,19 @@ public record Order(
             List<Spared> spared,
             long versionFloor) {
         this(rank, kind, from, target, terms, origin, spared, versionFloor, 0);
+    }
+
+    public Order(
+            OrderRank rank,
+            Kind kind,
+            Optional<Storage> from,
+            Optional<Storage> target,
+            Terms terms,
+            Origin origin,
+            List<Spared> spared,
+            long versionFloor,
+            long markerFloor) {
+        this(rank, kind, from, target, terms, origin, spared, versionFloor, markerFloor, "");
     }
 
     /** Why the order was given. */
@@ -112,12 +127,17 @@ public record Order(
     public record Origin(String site, String by, long micros, String idempotencyKey) {}
 
     public Order withVersionFloor(long micros) {
-        return new Order(rank, kind, from, target, terms, origin, spared, micros, markerFloor);
+        return new Order(rank, kind, from, target, terms, origin, spared, micros, markerFloor, restore);
     }
 
     /** It only raises the floor. */
     public Order withMarkerFloor(long micros) {
-        return new Order(rank, kind, from, target, terms, origin, spared, versionFloor, Math.max(markerFloor, micros));
+        return new Order(
+                rank, kind, from, target, terms, origin, spared, versionFloor, Math.max(markerFloor, micros), restore);
+    }
+
+    public Order restoring(String source) {
+        return new Order(rank, kind, from, target, terms, origin, spared, versionFloor, markerFloor, source);
     }
 
     public boolean collects() {
@@ -125,7 +145,8 @@ public record Order(
     }
 
     public Order withTarget(Storage other) {
-        return new Order(rank, kind, from, Optional.of(other), terms, origin, spared, versionFloor, markerFloor);
+        return new Order(
+                rank, kind, from, Optional.of(other), terms, origin, spared, versionFloor, markerFloor, restore);
     }
 
     public String moveId() {
@@ -177,10 +198,11 @@ public record Order(
                 .number(origin.micros)
                 .text(origin.idempotencyKey)
                 .list(spared, (each, it) -> each.storage(it.storage).text(it.by.key()));
-        if (markerFloor != 0) {
-            return out.number(versionFloor)
+        if (markerFloor != 0 || !restore.isEmpty()) {
+            out.number(versionFloor)
                     .number(markerFloor)
                     .optional(terms.collect, (to, age) -> to.number(age.toMillis()));
+            return restore.isEmpty() ? out : out.text(restore);
         }
         return versionFloor == 0 ? out : out.number(versionFloor);
     }
@@ -196,12 +218,14 @@ public record Order(
                 in.list(each -> new Spared(each.storage(), new OrderRank(each.text()))),
                 in.hasMore() ? in.number() : 0);
         return in.hasMore()
-                ? plain.withMarkerFloor(in.number()).collecting(in.optional(it -> Duration.ofMillis(it.number())))
+                ? plain.withMarkerFloor(in.number())
+                        .collecting(in.optional(it -> Duration.ofMillis(it.number())))
+                        .restoring(in.hasMore() ? in.text() : "")
                 : plain;
     }
 
     private Order collecting(Optional<Duration> age) {
         Terms all = new Terms(terms.retain, terms.hold, terms.priority, terms.batch, age);
-        return new Order(rank, kind, from, target, all, origin, spared, versionFloor, markerFloor);
+        return new Order(rank, kind, from, target, all, origin, spared, versionFloor, markerFloor, restore);
     }
 }

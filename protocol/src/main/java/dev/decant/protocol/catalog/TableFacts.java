@@ -17,8 +17,10 @@ import java.util.stream.Stream;
  *
  * @param incarnations the latest first
  * @param ofHomes of any incarnation, in the order of their rows
+ * @param ofRestores likewise
  */
-public record TableFacts(String table, List<TableIncarnation> incarnations, List<Fact.OfHome> ofHomes) {
+public record TableFacts(
+        String table, List<TableIncarnation> incarnations, List<Fact.OfHome> ofHomes, List<Fact.OfRestore> ofRestores) {
     public static TableFacts of(String table, Collection<? extends Fact> facts) {
         Map<OrderRank, List<Fact>> byRank = new TreeMap<>(Comparator.reverseOrder());
         int first = 0;
@@ -38,12 +40,17 @@ public record TableFacts(String table, List<TableIncarnation> incarnations, List
                 byIncarnation.headMap(first, true).values().stream()
                         .map(TableIncarnation::new)
                         .toList(),
-                facts.stream()
-                        .filter(Fact.OfHome.class::isInstance)
-                        .map(Fact.OfHome.class::cast)
-                        .distinct()
-                        .sorted(Comparator.comparing(it -> it.toRow().key()))
-                        .toList());
+                allOf(Fact.OfHome.class, facts),
+                allOf(Fact.OfRestore.class, facts));
+    }
+
+    private static <T extends Fact> List<T> allOf(Class<T> kind, Collection<? extends Fact> facts) {
+        return facts.stream()
+                .filter(kind::isInstance)
+                .map(kind::cast)
+                .distinct()
+                .sorted(Comparator.comparing(it -> it.toRow().key()))
+                .toList();
     }
 
     public TableFacts with(Fact fact) {
@@ -53,7 +60,11 @@ public record TableFacts(String table, List<TableIncarnation> incarnations, List
     public TableFacts with(List<Fact> more) {
         return of(
                 table,
-                Stream.of(orders().flatMap(it -> it.facts().stream()), ofHomes.stream(), more.stream())
+                Stream.of(
+                                orders().flatMap(it -> it.facts().stream()),
+                                ofHomes.stream(),
+                                ofRestores.stream(),
+                                more.stream())
                         .<Fact>flatMap(some -> some)
                         .toList());
     }
@@ -118,7 +129,8 @@ public record TableFacts(String table, List<TableIncarnation> incarnations, List
                                 ? it.belowQueuedCollection().orElse(it)
                                 : it)
                         .toList(),
-                ofHomes);
+                ofHomes,
+                ofRestores);
     }
 
     /** The earlier incarnations whose deletion is not known here. It is on its way, or was lost with its site. */
@@ -145,7 +157,22 @@ public record TableFacts(String table, List<TableIncarnation> incarnations, List
     }
 
     public TableView viewIn(String site) {
-        return current().map(it -> it.viewIn(site).with(homeOf(it))).orElse(TableView.NONE);
+        return current()
+                .map(it -> {
+                    TableRestore restore = restoreOf(it);
+                    return restore.isAwaitedIn(site)
+                            ? TableView.restoring(it.number())
+                            : it.viewIn(site).with(homeOf(it), restore.revertMark());
+                })
+                .orElse(TableView.NONE);
+    }
+
+    public TableRestore restoreOf(TableIncarnation incarnation) {
+        return new TableRestore(
+                incarnation,
+                ofRestores.stream()
+                        .filter(it -> it.incarnation() == incarnation.number())
+                        .toList());
     }
 
     /** Until the incarnation has a primary, a racing creation can change it. */

@@ -59,6 +59,16 @@ public record TableRef(String name, OptionalInt incarnation) {
         return new Unavailable("table " + name + " is in the last step of its creation; try again shortly");
     }
 
+    /** For a view of the table that has no live storage. */
+    public Unavailable notServedBy(TableView view) {
+        return view.isRestoring()
+                ? new Unavailable(
+                        Unavailable.Reason.RESTORING,
+                        "table " + name + " is not whole yet; its status shows whether its restore goes on",
+                        null)
+                : notReady();
+    }
+
     @Override
     public String toString() {
         return incarnation.isEmpty() ? name : name + " with id " + id();

@@ -2,6 +2,7 @@ package dev.decant.protocol.catalog;
 
 import dev.decant.protocol.port.Owed;
 import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Row;
 import dev.decant.protocol.row.Storage;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,8 @@ import java.util.Optional;
  * @param incarnation 0 unless the table may have been served
  * @param live the primary first; empty while the table has no primary
  * @param versionFloor see {@link Order}
+ * @param revertMark see {@link TableRestore#revertMark}
+ * @param isRestoring whether it has no live storage only because its restore has not ended
  */
 public record TableView(
         int incarnation,
@@ -19,25 +22,42 @@ public record TableView(
         long versionFloor,
         MarkerFloors markers,
         Optional<Owed> owed,
-        TableHome home) {
+        TableHome home,
+        long revertMark,
+        boolean isRestoring) {
     public static final TableView NONE = new TableView(0, List.of(), 0);
 
     public TableView(int incarnation, List<Storage> live, long versionFloor) {
-        this(incarnation, live, versionFloor, MarkerFloors.NONE, Optional.empty(), TableHome.NONE);
+        this(incarnation, live, versionFloor, MarkerFloors.NONE, Optional.empty());
     }
 
-    TableView with(TableHome its) {
-        return live.isEmpty() ? this : new TableView(incarnation, live, versionFloor, markers, owed, its);
+    TableView(int incarnation, List<Storage> live, long versionFloor, MarkerFloors markers, Optional<Owed> owed) {
+        this(incarnation, live, versionFloor, markers, owed, TableHome.NONE, 0, false);
+    }
+
+    static TableView restoring(int incarnation) {
+        return new TableView(incarnation, List.of(), 0, MarkerFloors.NONE, Optional.empty(), TableHome.NONE, 0, true);
+    }
+
+    TableView with(TableHome its, long mark) {
+        return live.isEmpty() ? this : new TableView(incarnation, live, versionFloor, markers, owed, its, mark, false);
     }
 
     /** For a retired site, which has no mover to make up for a loss, and is exported as it is. */
     public TableView owingNothing() {
-        return new TableView(incarnation, live, versionFloor, markers, Optional.empty(), home);
+        return new TableView(incarnation, live, versionFloor, markers, Optional.empty(), home, revertMark, isRestoring);
     }
 
     /** What every new timestamp goes above. */
     public long floor() {
-        return Math.max(versionFloor, markers.expired());
+        return Math.max(Math.max(versionFloor, revertMark), markers.expired());
+    }
+
+    /** A write that was reserved before a revert began must still show that it came after, so that the revert leaves it alone. */
+    public Row stamped(Row written) {
+        return revertMark == 0 || written.micros() > revertMark
+                ? written
+                : written.merge(Row.claiming(written.key(), revertMark + 1));
     }
 
     public Optional<Storage> primary() {

@@ -94,7 +94,7 @@ final class LeaseGuard {
                 foundNoTable = true;
                 attempt();
             } else if (!view.equals(TableView.NONE) && table.allows(view.incarnation())) {
-                answer.completeExceptionally(table.notReady());
+                answer.completeExceptionally(table.notServedBy(view));
             } else {
                 answer.completeExceptionally(table.notFound());
             }

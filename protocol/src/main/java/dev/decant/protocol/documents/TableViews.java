@@ -44,7 +44,7 @@ public interface TableViews {
                 throw table.notFound();
             }
             if (view.live().isEmpty()) {
-                throw table.notReady();
+                throw table.notServedBy(view);
             }
             return new Held(
                     view,

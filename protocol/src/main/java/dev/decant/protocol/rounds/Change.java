@@ -68,12 +68,14 @@ public record Change(Kind kind, Condition condition, byte[] text, Deadline deadl
 
     /** Whether a client has set a condition, which only the table's home decides. */
     boolean isConditional() {
-        return kind != Kind.EXPIRY && !condition.equals(Condition.ALWAYS);
+        return kind != Kind.EXPIRY
+                && !condition.equals(Condition.ALWAYS)
+                && condition.kind() != Condition.Kind.UNCHANGED;
     }
 
     Effect applyTo(Key key, Optional<Row> row, Moment now) {
         Optional<Row> document = row.filter(it -> !it.isDeletion());
-        if (!condition.holdsFor(document)) {
+        if (!condition.holdsFor(row) || condition.isUnknownFor(row, now.rootFloor)) {
             return new Effect(Ruling.Kind.CONDITION_FAILED, row);
         }
         return switch (kind) {

@@ -17,7 +17,7 @@ import java.util.Optional;
  * @param version of the row that it left, or was refused for. Empty if the key had none. Of {@code NOT_HOME}, the home in its place
  */
 public record Ruling(RequestId request, Kind kind, String version) {
-    enum Kind implements Coded {
+    public enum Kind implements Coded {
         APPLIED(1),
         CONDITION_FAILED(2),
         NOT_FOUND(3),

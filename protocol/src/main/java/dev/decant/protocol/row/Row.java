@@ -167,6 +167,16 @@ public record Row(Key key, long micros, byte[] cell, long claim) {
         return is(AMENDED) ? Amendments.patchTagIn(body(), site) : 0;
     }
 
+    /** Of all timestamps in the version that clients see. */
+    public long greatestMicros() {
+        if (!is(AMENDED)) {
+            return micros;
+        }
+        DocumentVersion shown = shownVersion();
+        return shown.seen().values().stream()
+                .reduce(Math.max(micros, shown.turn().micros()), Math::max);
+    }
+
     public boolean isAmended() {
         return is(AMENDED);
     }

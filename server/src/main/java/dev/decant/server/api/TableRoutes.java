@@ -2,11 +2,13 @@ package dev.decant.server.api;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.decant.mover.config.Durations;
+import dev.decant.operations.backup.BackupCommands;
 import dev.decant.operations.tables.HomeCommands;
 import dev.decant.operations.tables.TableCommands;
 import dev.decant.operations.tables.TableRequest;
 import dev.decant.operations.tables.TableStatus;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
@@ -27,7 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, showing and deleting tables. */
-public record TableRoutes(TableCommands tables, HomeCommands homes, Ports ports) implements RouteGroup {
+public record TableRoutes(TableCommands tables, HomeCommands homes, BackupCommands backups, Ports ports)
+        implements RouteGroup {
     private static final TablePrefixFilter LISTING = new TablePrefixFilter("tables");
     private static final Duration PATIENCE_FOR_SIZES = Duration.ofSeconds(3);
     private static final int SIZES_AT_ONCE = 32;
@@ -37,8 +40,12 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, Ports ports)
             Integer shards,
             @Nullable String keySeparator,
             @Nullable String versionFloor,
-            @Nullable String home) {
+            @Nullable String home,
+            BackupRoutes.@Nullable Source restore) {
         Shape {
+            if (restore != null && versionFloor != null) {
+                throw new IllegalArgumentException("remove \"versionFloor\": a restored table gets that of its point");
+            }
             if (placement == null || shards == null) {
                 throw new IllegalArgumentException("give both \"placement\" and \"shards\"");
             }
@@ -61,7 +68,9 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, Ports ports)
             @Nullable MoveJson move,
             boolean neverServed,
             @Nullable String keySeparator,
-            String home) {
+            String home,
+            boolean restoring,
+            @Nullable String restoreFailed) {
         static TableJson of(TableStatus table, Grant reader) {
             MoveJson move = table.move().map(it -> MoveJson.of(it, reader)).orElse(null);
             return new TableJson(
@@ -72,7 +81,9 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, Ports ports)
                     move,
                     table.neverServed(),
                     table.separator().isEmpty() ? null : table.separator(),
-                    table.home());
+                    table.home(),
+                    table.isRestoring(),
+                    table.restoreFailure().orElse(null));
         }
     }
 
@@ -152,20 +163,28 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, Ports ports)
 
     private CompletableFuture<Reply> create(ApiCall call) {
         Shape shape = call.body(Shape.class);
-        return tables.create(
-                        InputValidation.table(call.table(), call.query("id")),
-                        new TableRequest(
-                                shape.placement(),
-                                shape.shards(),
-                                InputValidation.separator(shape.keySeparator()),
-                                shape.versionFloor() == null
-                                        ? 0
-                                        : InputValidation.version(shape.versionFloor())
-                                                .root()
-                                                .micros(),
-                                Optional.ofNullable(shape.home())),
-                        call.idempotencyKey(),
-                        call.grant().actor())
+        TableRef table = InputValidation.table(call.table(), call.query("id"));
+        TableRequest request = new TableRequest(
+                shape.placement(),
+                shape.shards(),
+                InputValidation.separator(shape.keySeparator()),
+                shape.versionFloor() == null
+                        ? 0
+                        : InputValidation.version(shape.versionFloor()).root().micros(),
+                Optional.ofNullable(shape.home()));
+        BackupRoutes.Source source = shape.restore();
+        return (source == null
+                        ? tables.create(
+                                table,
+                                request,
+                                call.idempotencyKey(),
+                                call.grant().actor())
+                        : backups.restore(
+                                table,
+                                request,
+                                source.choiceFor(call),
+                                call.idempotencyKey(),
+                                call.grant().actor()))
                 .thenApply(created ->
                         Reply.json(created.isNew() ? 202 : 200, TableJson.of(created.table(), call.grant())));
     }

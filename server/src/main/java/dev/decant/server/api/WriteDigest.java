@@ -36,6 +36,7 @@ public record WriteDigest(byte[] bytes) {
                     case VERSION -> condition.version();
                     case PRESENT -> "*";
                     case ALWAYS, ABSENT -> ABSENT;
+                    case UNCHANGED -> throw new IllegalArgumentException("no client can set that condition");
                 },
                 condition.equals(Condition.ABSENT) ? "*" : ABSENT,
                 write.ttl().map(it -> Long.toString(it.toMillis())).orElse(ABSENT));

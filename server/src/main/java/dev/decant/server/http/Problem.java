@@ -56,6 +56,8 @@ public final class Problem extends RuntimeException {
             return overloaded(String.valueOf(failure.getMessage()));
         } else if (Unavailable.Reason.of(failure) == Unavailable.Reason.PENDING) {
             return new Problem(503, "write-pending", failure.getMessage());
+        } else if (Unavailable.Reason.of(failure) == Unavailable.Reason.RESTORING) {
+            return new Problem(503, "restoring", failure.getMessage());
         } else if (failure instanceof Unavailable || failure instanceof UnknownCellKind) {
             return new Problem(503, "unavailable", failure.getMessage());
         } else if (failure instanceof NotYet) {

@@ -213,6 +213,11 @@ public final class FeedConsumer {
 
     private void take(FeedPage.Changed change, Map<String, History.Start> began) {
         Row row = change.row();
+        if (change.table().name().startsWith(prefix)
+                && checker.history(change.table().name()).isRestored()) {
+            // Its rows are held to its point by a scan.
+            return;
+        }
         History.Start start = began.get(change.table().name());
         if (start == null) {
             throw new Violation("feed", "a feed of %s* has reported %s", prefix, change);

@@ -205,7 +205,8 @@ public final class SimulatedNode {
                         store.network().files().endpoint(machine, workers),
                         drive.mount(workers),
                         workers,
-                        store.eventsOf(machine)),
+                        store.eventsOf(machine),
+                        store.bucket().seenFrom(machine)),
                 self,
                 store.accessOf(self),
                 store.shape().limits());

@@ -98,6 +98,7 @@ public final class SimulatedStore extends Backend {
     /** What the configuration of its nodes names as retired. */
     private final Set<String> retiredForLatecomer = new TreeSet<>();
 
+    private final SimulatedBucket bucket;
     private boolean hasLatecomerJoined;
 
     public SimulatedStore(
@@ -111,6 +112,7 @@ public final class SimulatedStore extends Backend {
         this.sites = sites;
         this.shape = shape;
         this.events = events;
+        bucket = new SimulatedBucket(timeline, random);
         releases = new Releases(shape.release());
         founding = shape.release();
         network = new SimulatedNetwork(this, sites.size());
@@ -506,5 +508,10 @@ public final class SimulatedStore extends Backend {
                         .mapToObj(number -> it + "-" + CATALOG + number))
                 .toList();
         return new StoreAccess(site, seeds, 0, lease, List.of(), release);
+    }
+
+    /** Nodes always have it, as they use it only when a mover tells them to. */
+    public SimulatedBucket bucket() {
+        return bucket;
     }
 }

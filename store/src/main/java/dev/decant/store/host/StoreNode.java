@@ -5,6 +5,7 @@ import dev.decant.protocol.port.MetadataStore;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import dev.decant.store.backup.BackupService;
 import dev.decant.store.call.Call;
 import dev.decant.store.call.Handlers;
 import dev.decant.store.call.NodeCalls;
@@ -42,6 +43,7 @@ public final class StoreNode implements Network.Service {
     private final StoreClient store;
     private final SiteLease lease;
     private final Transfers transfers;
+    private final BackupService backups;
     private final Dispatcher dispatcher;
     private final Map<ReplicaId, HostedReplica> hosted = new TreeMap<>();
     private final ReplacedFolders replaced;
@@ -141,6 +143,8 @@ public final class StoreNode implements Network.Service {
         });
         transfers.serve(own);
         new BundleDesk(ports.loop(), limits, dispatcher).serve(own);
+        this.backups = new BackupService(ports, store, transfers);
+        backups.serve(own);
         this.knocks = new Knocks(store, self);
         knocks.serve(own);
         this.rollCall = new RollCall(store, self, () -> List.copyOf(hosted.values()));
@@ -410,6 +414,7 @@ public final class StoreNode implements Network.Service {
 
     private void equip(LocalReplica run) {
         transfers.serve(run);
+        backups.serve(run);
         rollCall.begin(run);
         ports.loop().execute(calling::hurry);
         if (Group.hasLines(run.self().id().group())) {

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -151,6 +152,12 @@ public final class Transfers implements ShardCopier {
     @Override
     public CompletableFuture<Void> emptyRemains(LocalReplica empty, Holder voter) {
         return new Salvage(benchOf(empty)).once(voter);
+    }
+
+    /** Done once the replica serves the shard, and has all that its site's quorum had of it at the call. */
+    public CompletableFuture<Void> coverQuorum(
+            LocalReplica run, Shard shard, WorkPriority pace, BooleanSupplier wanted) {
+        return benchOf(run).coverQuorum(shard, Optional.of(pace), wanted);
     }
 
     /** What empties the replica's latest run, should it be replaced. */

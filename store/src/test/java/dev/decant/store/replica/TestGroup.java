@@ -28,6 +28,7 @@ import dev.decant.store.format.Shard;
 import dev.decant.store.format.ShardState;
 import dev.decant.store.format.Tagged;
 import dev.decant.store.format.Voice;
+import dev.decant.store.port.Buckets;
 import dev.decant.store.port.Disk;
 import dev.decant.store.port.Network;
 import dev.decant.store.port.NodePorts;
@@ -264,7 +265,7 @@ final class TestGroup implements GroupViews {
             Network network = network(process, () -> isSilent);
             replica = new Replica(new ReplicaContext(
                     self,
-                    new NodePorts(process, network, null, disk, disk, TestGroup.this::record),
+                    new NodePorts(process, network, null, disk, disk, TestGroup.this::record, Buckets.NONE),
                     limits,
                     room.get(),
                     new Quorums(

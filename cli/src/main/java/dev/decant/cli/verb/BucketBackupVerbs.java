@@ -1,0 +1,169 @@
+package dev.decant.cli.verb;
+
+import dev.decant.cli.terminal.Columns;
+import dev.decant.cli.terminal.ExitCode;
+import dev.decant.cli.terminal.Units;
+import dev.decant.cli.verb.ProgressWatcher.Reading;
+import dev.decant.client.Backups;
+import dev.decant.client.Backups.State;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The verbs of {@code decant backup} for backups to a bucket. They are inherited, as the noun by itself saves to a folder. */
+abstract class BucketBackupVerbs {
+    private static final String NAME = "The backup's name.";
+
+    @Command(description = "Have this site's storage nodes back tables up to a bucket, again and again.")
+    void schedule(
+            @Parameters(paramLabel = "BACKUP", description = NAME) String name,
+            @Option(
+                            names = "--bucket",
+                            paramLabel = "NAME",
+                            required = true,
+                            description = "One that the topology names.")
+                    String bucket,
+            @Option(
+                            names = "--prefix",
+                            paramLabel = "PREFIX",
+                            defaultValue = "",
+                            description = "Only tables whose names start so (default: all).")
+                    String prefix,
+            @Option(
+                            names = "--every",
+                            paramLabel = "DURATION",
+                            defaultValue = "1h",
+                            description = "How often to make a point, or 'never' (default 1h).")
+                    String every,
+            @Option(
+                            names = "--keep",
+                            paramLabel = "DURATION",
+                            defaultValue = "35d",
+                            description = "How long to keep each point (default 35d).")
+                    Duration keep,
+            @Mixin ChangeSession change) {
+        Duration interval = every.equals("never") ? Duration.ZERO : Units.parseDuration(every);
+        if (interval.isZero() && !every.equals("never")) {
+            throw ExitCode.USAGE.because("--every must be at least 5s, or never");
+        }
+        if (change.proceedsTo("back up %s to bucket %s"
+                .formatted(prefix.isEmpty() ? "all tables" : "the tables that start with " + prefix, bucket))) {
+            change.show(
+                    change.client()
+                            .backups()
+                            .schedule(name, bucket, prefix, interval, keep)
+                            .execute(),
+                    it -> summary(List.of(it)));
+        }
+    }
+
+    @Command(description = "List the backups to buckets, each with the age of its last whole point.")
+    void schedules(@Mixin CommandSession session) {
+        session.show(session.client().backups().list().execute(), BucketBackupVerbs::summary);
+    }
+
+    @Command(description = "End a backup's schedule. Its points stay in the bucket for good.")
+    void unschedule(@Parameters(paramLabel = "BACKUP", description = NAME) String name, @Mixin ChangeSession change) {
+        change.rehearse(() -> change.client().backups().get(name).execute());
+        if (change.proceedsTo("end the schedule of backup " + name)) {
+            change.client().backups().delete(name).execute();
+            change.show(Map.of("deleted", name), it -> "Backup " + name + " makes no more points.");
+        }
+    }
+
+    @Command(description = "Make a point now, and wait until it has ended. Ctrl-C stops only the watching.")
+    void point(
+            @Parameters(paramLabel = "BACKUP", description = NAME) String name,
+            @Mixin ProgressWatcher watch,
+            @Mixin ChangeSession change) {
+        Backups backups = change.client().backups();
+        change.rehearse(() -> backups.get(name).execute());
+        if (!change.proceedsTo("make a point of backup " + name)) {
+            return;
+        }
+        String id = backups.startPoint(name).execute();
+        Backups.Point point = watch.until(
+                change,
+                backups.point(name, id),
+                it -> it.state() != State.RUNNING,
+                it -> new Reading(it.state().toString(), null, it.waitingFor()));
+        requireDone("point " + id, point.state(), point.cause());
+        change.show(
+                point,
+                it -> "Point %s has %s, and wrote %s."
+                        .formatted(id, Units.count(it.tables(), "table"), Units.bytes(it.bytesWritten())));
+    }
+
+    @Command(description = "List a backup's points, the oldest first.")
+    void points(
+            @Parameters(paramLabel = "BACKUP", description = NAME) String name,
+            @Mixin LimitOption limit,
+            @Mixin CommandSession session) {
+        session.show(limit.of(session.client().backups().points(name), session.terminal()), all -> {
+            var columns = Columns.headed("POINT", "STATE", "BEGAN", "ENDED", "TABLES", "WRITTEN", "WHY");
+            all.forEach(it -> columns.row(
+                    it.id(),
+                    it.state(),
+                    it.began(),
+                    it.ended(),
+                    it.tables(),
+                    Units.bytes(it.bytesWritten()),
+                    it.cause() == null ? it.waitingFor() : it.cause()));
+            return columns;
+        });
+    }
+
+    @Command(description = "Read every object that a point needs. The next point saves a damaged table anew.")
+    void check(
+            @Parameters(paramLabel = "BACKUP", description = NAME) String name,
+            @Option(names = "--point", paramLabel = "ID", description = "The point (default: the latest).") @Nullable
+                    String point,
+            @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only tables whose names start so.")
+                    @Nullable
+                    String prefix,
+            @Option(
+                            names = "--bucket",
+                            paramLabel = "NAME",
+                            description = "For another cluster's backup (default: the backup's own).")
+                    @Nullable
+                    String bucket,
+            @Mixin ProgressWatcher watch,
+            @Mixin CommandSession session) {
+        Backups backups = session.client().backups();
+        String id = backups.startCheck(name, bucket, point, prefix).execute();
+        Backups.Check check = watch.until(
+                session,
+                backups.check(name, id),
+                it -> it.state() != State.RUNNING,
+                it -> new Reading(it.state().toString(), null, it.waitingFor()));
+        requireDone("the check of point " + check.point(), check.state(), check.cause());
+        session.show(
+                check,
+                it -> "Point %s is whole: %s, %s."
+                        .formatted(it.point(), Units.count(it.tables(), "table"), Units.bytes(it.bytesRead())));
+    }
+
+    static void requireDone(String what, State state, @Nullable String cause) {
+        if (state != State.DONE) {
+            throw ExitCode.FAILED.because(what + " failed: " + cause);
+        }
+    }
+
+    private static Columns summary(List<Backups.Backup> all) {
+        var columns = Columns.headed("BACKUP", "BUCKET", "PREFIX", "SITE", "EVERY", "KEEP", "AGE");
+        all.forEach(it -> columns.row(
+                it.name(),
+                it.bucket(),
+                it.tablePrefix(),
+                it.site(),
+                it.every(),
+                it.keep(),
+                it.ageMillis() == null ? null : Units.seconds(it.ageMillis() / 1000)));
+        return columns;
+    }
+}

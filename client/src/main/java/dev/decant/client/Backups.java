@@ -1,0 +1,217 @@
+package dev.decant.client;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Backups to a bucket, which the storage nodes write, and restores and reverts from them. Times are RFC 3339, in UTC. */
+public final class Backups {
+    private final Transport transport;
+
+    public enum State {
+        RUNNING,
+        DONE,
+        FAILED;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * @param every a duration, or "never"
+     * @param site whose acknowledged writes its points have
+     * @param ageMillis since its last whole point began, or null if it has none
+     */
+    public record Backup(
+            String name,
+            String bucket,
+            String tablePrefix,
+            String every,
+            String keep,
+            String site,
+            @Nullable Long ageMillis) {}
+
+    /**
+     * It has every write that its site acknowledged before it began.
+     *
+     * @param cause why it has failed
+     */
+    public record Point(
+            String id,
+            State state,
+            String began,
+            @Nullable String ended,
+            long tables,
+            long bytesWritten,
+            @Nullable String waitingFor,
+            @Nullable String cause) {}
+
+    /** @param cause names the objects that are damaged or missing */
+    public record Check(
+            String id,
+            State state,
+            String point,
+            long tables,
+            long bytesRead,
+            @Nullable String waitingFor,
+            @Nullable String cause) {}
+
+    /** @param keys null until it is done */
+    public record Revert(
+            String id,
+            State state,
+            String point,
+            boolean dryRun,
+            @Nullable Keys keys,
+            @Nullable String waitingFor,
+            @Nullable String cause) {}
+
+    /** @param leftAlone those that differ from the point, and were changed after the revert began */
+    public record Keys(long put, long deleted, long leftAlone) {}
+
+    /** One table of one point. */
+    public record Source(
+            String bucket,
+            String backup,
+            String table,
+            @Nullable String point,
+            @Nullable String at) {
+        public static Source ofPoint(String bucket, String backup, String table, String point) {
+            return new Source(bucket, backup, table, point, null);
+        }
+
+        /** The last point that has the table, and had ended by then. */
+        public static Source at(String bucket, String backup, String table, Instant time) {
+            return new Source(bucket, backup, table, null, time.toString());
+        }
+    }
+
+    private record Schedule(
+            String bucket,
+            String tablePrefix,
+            @Nullable String every,
+            @Nullable String keep) {}
+
+    private record Scope(
+            @Nullable String bucket,
+            @Nullable String point,
+            @Nullable String tablePrefix) {}
+
+    private record Creation(
+            String placement, int shards, @Nullable String home, Source restore) {}
+
+    private record Accepted(String id) {}
+
+    Backups(Transport transport) {
+        this.transport = transport;
+    }
+
+    /**
+     * Makes the backup in the answering server's site, or changes it.
+     *
+     * @param every zero for never, or null for an hour
+     * @param keep null for 35 days
+     */
+    public Call<Backup> schedule(
+            String name, String bucket, String tablePrefix, @Nullable Duration every, @Nullable Duration keep) {
+        return transport.call(
+                Request.put("backups", name)
+                        .body(new Schedule(
+                                bucket,
+                                tablePrefix,
+                                Duration.ZERO.equals(every) ? "never" : Request.spell(every),
+                                Request.spell(keep))),
+                Backup.class);
+    }
+
+    public Call<Backup> get(String name) {
+        return transport.call(Request.get("backups", name), Backup.class);
+    }
+
+    public Call<List<Backup>> list() {
+        record All(List<Backup> backups) {}
+        return transport.call(Request.get("backups"), All.class).map(All::backups);
+    }
+
+    /** Ends the schedule, and keeps the points. */
+    public Call<Void> delete(String name) {
+        return transport.call(Request.delete("backups", name)).map(deleted -> null);
+    }
+
+    /** Gives the id of a point that begins after this call. */
+    public Call<String> startPoint(String name) {
+        return transport
+                .call(Request.post("backups", name, "points"), Accepted.class)
+                .map(Accepted::id);
+    }
+
+    public Call<Point> point(String name, String id) {
+        return transport.call(Request.get("backups", name, "points", id), Point.class);
+    }
+
+    /** The oldest first. */
+    public Listing<Point> points(String name) {
+        return new Listing<>(transport, Request.get("backups", name, "points"), "points", Point.class);
+    }
+
+    /**
+     * Has the storage nodes read every object that a point needs, and gives the check's id.
+     *
+     * @param bucket null for the backup's own
+     * @param point null for the latest
+     */
+    public Call<String> startCheck(
+            String name, @Nullable String bucket, @Nullable String point, @Nullable String tablePrefix) {
+        return transport
+                .call(
+                        Request.post("backups", name, "checks").body(new Scope(bucket, point, tablePrefix)),
+                        Accepted.class)
+                .map(Accepted::id);
+    }
+
+    public Call<Check> check(String name, String id) {
+        return transport.call(Request.get("backups", name, "checks", id), Check.class);
+    }
+
+    /**
+     * Creates a table with a point's documents and versions. It is usable on a server once it no longer shows {@link Table#restoring} there.
+     *
+     * @param home see {@link Table#home}. Null for the first of the placement's sites
+     */
+    public Call<Table> restore(String name, Shape shape, @Nullable String home, Source source) {
+        return transport.call(
+                Request.put("tables", name)
+                        .body(new Creation(shape.placement(), shape.shards(), home, source))
+                        .idempotencyKey(UUID.randomUUID().toString()),
+                Table.class);
+    }
+
+    /**
+     * Gives this table a point's documents, and gives the revert's id. It leaves alone the keys that the answering server's site changes
+     * after the answer.
+     *
+     * @param dryRun true only to count what would change
+     */
+    public Call<String> startRevert(Table table, Source source, boolean dryRun) {
+        return transport
+                .call(
+                        Request.post("tables", table.name(), "reverts")
+                                .query("tableId", table.id())
+                                .query("dryRun", dryRun ? true : null)
+                                .body(source)
+                                .idempotencyKey(UUID.randomUUID().toString()),
+                        Accepted.class)
+                .map(Accepted::id);
+    }
+
+    public Call<Revert> revert(String table, String id) {
+        return transport.call(Request.get("tables", table, "reverts", id), Revert.class);
+    }
+}

@@ -1,0 +1,50 @@
+package dev.decant.operations.backup;
+
+import dev.decant.mover.config.Settings;
+import dev.decant.mover.groups.Replicas;
+import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.Fact;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.port.Ports;
+import dev.decant.protocol.rounds.SiteCounts;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.backup.BackupCalls;
+import dev.decant.store.catalog.StoreClient;
+import dev.decant.store.port.Buckets;
+import dev.decant.store.transfer.Errands;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** What a mover's jobs have in common. */
+record BackupBench(
+        Ports ports,
+        Settings settings,
+        StoreClient store,
+        Buckets buckets,
+        Replicas replicas,
+        Catalog catalog,
+        BackupBoard board,
+        SiteCounts counts) {
+    BackupShelf shelf(String bucket) {
+        return BackupShelf.in(buckets, bucket);
+    }
+
+    CompletableFuture<Void> record(TableRef table, Fact.OfRestore.Stage stage, String detail) {
+        return catalog.record(
+                table.name(), List.of(new Fact.OfRestore(table.incarnation().orElseThrow(), stage, detail)));
+    }
+
+    /** Sends one of {@link BackupCalls} until its answer has something in it. */
+    <T> CompletableFuture<T> untilAnswered(Supplier<CompletableFuture<Optional<T>>> call, BooleanSupplier wanted) {
+        List<T> answer = new ArrayList<>();
+        return Async.repeatWhile(answer::isEmpty, () -> {
+                    Errands.requireWanted(wanted);
+                    return call.get().thenAccept(it -> it.ifPresent(answer::add));
+                })
+                .thenApply(ended -> answer.get(0));
+    }
+}

@@ -1,0 +1,117 @@
+package dev.decant.operations.backup;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.transfer.Errands;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** One mover's run of one job. It repeats the steps that fail, and tells operators what it waits for. */
+final class JobRun {
+    private static final Duration FIRST_REST = Duration.ofMillis(100);
+    private static final Duration TELLS_EVERY = Duration.ofSeconds(5);
+    private static final int MOST_DOUBLINGS = 8;
+
+    private final BackupBench bench;
+    private final BackupJob job;
+    private final BooleanSupplier wanted;
+    private final long beganMicros;
+    private long advancedAt;
+    private long toldAt;
+    private boolean isTelling;
+    private boolean isShownWaiting;
+
+    JobRun(BackupBench bench, BackupJob job, BooleanSupplier wanted) {
+        this.bench = bench;
+        this.job = job;
+        this.wanted = wanted;
+        this.beganMicros = bench.store().micros();
+        this.advancedAt = bench.ports().loop().nanos();
+        this.toldAt = advancedAt - TELLS_EVERY.toNanos();
+    }
+
+    BackupBench bench() {
+        return bench;
+    }
+
+    BackupJob job() {
+        return job;
+    }
+
+    long beganMicros() {
+        return beganMicros;
+    }
+
+    boolean isWanted() {
+        return wanted.getAsBoolean();
+    }
+
+    /** From now on its outcome says what it waits for. A revert's first outcome lets a server answer, so it must not come early. */
+    CompletableFuture<Void> announce() {
+        return tell("").thenRun(() -> isTelling = true);
+    }
+
+    private CompletableFuture<Void> tell(String waitingFor) {
+        isShownWaiting = !waitingFor.isEmpty();
+        return bench.board()
+                .record(JobOutcome.running(job, waitingFor), bench.store().micros());
+    }
+
+    /** For a step that has moved rows or objects. */
+    void advanced() {
+        advancedAt = bench.ports().loop().nanos();
+        if (isShownWaiting) {
+            tellSometimes("");
+        }
+    }
+
+    private void tellSometimes(String waitingFor) {
+        long now = bench.ports().loop().nanos();
+        if (isTelling && now - toldAt >= TELLS_EVERY.toNanos()) {
+            toldAt = now;
+            Async.detach(tell(waitingFor));
+        }
+    }
+
+    /** Only a point gives up, so that one table cannot keep all the others from ever being restorable. */
+    boolean hasGivenUp() {
+        return job.kind() == BackupJob.Kind.POINT
+                && bench.ports().loop().nanos() - advancedAt
+                        > bench.settings().limits().repairPatience().toNanos();
+    }
+
+    /** Repeats the step for as long as it is {@link Unavailable}. */
+    <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> step) {
+        return persist(step, Integer.MAX_VALUE);
+    }
+
+    /** The same, up to so many tries. */
+    <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> step, int tries) {
+        List<T> result = new ArrayList<>();
+        int[] failures = {0};
+        return Async.repeatWhile(result::isEmpty, () -> {
+                    Errands.requireWanted(wanted);
+                    return Async.call(step).thenAccept(result::add).exceptionallyCompose(failure -> {
+                        if (!(Async.cause(failure) instanceof Unavailable cause)
+                                || ++failures[0] >= tries
+                                || hasGivenUp()) {
+                            return failedFuture(failure);
+                        }
+                        tellSometimes(String.valueOf(cause.getMessage()));
+                        Duration rest = FIRST_REST.multipliedBy(1L << Math.min(failures[0] - 1, MOST_DOUBLINGS));
+                        return Async.sleep(
+                                bench.ports().loop(),
+                                Collections.min(
+                                        List.of(rest, bench.settings().limits().lately())));
+                    });
+                })
+                .thenApply(done -> result.get(0));
+    }
+}

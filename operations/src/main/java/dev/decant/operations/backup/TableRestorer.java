@@ -1,0 +1,156 @@
+package dev.decant.operations.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.decant.mover.agreement.BarrierRepair;
+import dev.decant.mover.agreement.RepairRequests;
+import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.catalog.Fact.OfRestore.Stage;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.catalog.TableRef;
+import dev.decant.protocol.catalog.TableRestore;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.backup.DamagedObject;
+import dev.decant.store.backup.SavedFile;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Fills a restored table by ordinary writes in one site. The other sites follow its logs, and serve the table once a barrier has shown that
+ * they have all. {@link TableRestore} says who may serve it when.
+ */
+final class TableRestorer {
+    private static final Duration LANDS_WITHIN = Duration.ofDays(7);
+
+    private final JobRun run;
+    private final BackupBench bench;
+    private final TableRef table;
+    private final Supplier<BarrierRepair> repairs;
+
+    TableRestorer(JobRun run, Supplier<BarrierRepair> repairs) {
+        this.run = run;
+        this.bench = run.bench();
+        this.table = run.job().table();
+        this.repairs = repairs;
+    }
+
+    /** Whether nothing is left to do. A job is written before its creation, which may land late or never. */
+    CompletableFuture<Boolean> restore() {
+        return bench.catalog().load(table.name()).thenCompose(facts -> {
+            Optional<TableIncarnation> created =
+                    table.in(facts).filter(it -> it.primary().isPresent());
+            if (created.isEmpty()) {
+                boolean neverLanded = table.in(facts).isEmpty()
+                        && bench.store().micros() - run.job().micros() > LANDS_WITHIN.toMillis() * 1000;
+                return completedFuture(neverLanded || facts.hasEnded(run.job().incarnation()));
+            }
+            TableRestore restore = facts.restoreOf(created.get());
+            if (!restore.isOpen() || restore.failureIn(bench.settings().site()).isPresent()) {
+                return completedFuture(true);
+            }
+            String source = restore.source().orElseThrow();
+            return (restore.hasBegun() ? Async.done() : bench.record(table, Stage.BEGUN, source))
+                    .thenCompose(begun -> restore.isWholeIn(bench.settings().site())
+                            ? Async.done()
+                            : fill(BackupSource.parse(source)))
+                    .thenCompose(filled -> spread())
+                    .exceptionallyCompose(failure -> {
+                        if (Async.cause(failure) instanceof DamagedObject damage) {
+                            return bench.record(table, Stage.FAILED, String.valueOf(damage.getMessage()))
+                                    .thenApply(recorded -> true);
+                        }
+                        // A refusal means that the table has been deleted, as the next run will see.
+                        return Async.cause(failure) instanceof RequestRefused
+                                ? completedFuture(false)
+                                : failedFuture(failure);
+                    });
+        });
+    }
+
+    private CompletableFuture<Void> fill(BackupSource source) {
+        BackupShelf shelf = bench.shelf(source.bucket());
+        return shelf.read(source.manifest(), PointManifest.class)
+                .thenCompose(point -> {
+                    PointManifest.Entry entry = point.table(source.table()).orElseThrow();
+                    return shelf.reading(
+                            entry,
+                            shelf.read(entry)
+                                    .thenCompose(chain -> FileLoads.of(run, source.bucket())
+                                            .thenCompose(loads -> loadAll(
+                                                    source,
+                                                    chain.files(),
+                                                    loads.atOnce(),
+                                                    file -> load(loads, point, entry, file)))));
+                })
+                .thenCompose(loaded ->
+                        bench.record(table, Stage.WHOLE_IN, bench.settings().site()));
+    }
+
+    /** The files are taken in an order that spreads them over the shards, and that is the same in every run. */
+    private CompletableFuture<Void> loadAll(
+            BackupSource source, List<SavedFile> all, int atOnce, Function<SavedFile, CompletableFuture<Void>> load) {
+        List<SavedFile> files =
+                all.stream().sorted(Comparator.comparing(SavedFile::name)).toList();
+        BitSet loaded = new BitSet();
+        return bench.board().restoredFiles(table, source).thenCompose(count -> {
+            loaded.set(0, count.intValue());
+            return Async.forEach(
+                    IntStream.range(count.intValue(), files.size()).boxed().toList(),
+                    atOnce,
+                    index -> run.persist(() -> load.apply(files.get(index))).thenCompose(done -> {
+                        int before = loaded.nextClearBit(0);
+                        loaded.set(index);
+                        return before == index
+                                ? Async.bestEffort(
+                                        bench.board().noteRestoredFiles(table, source, loaded.nextClearBit(0)))
+                                : Async.done();
+                    }));
+        });
+    }
+
+    /** Like any write, it counts only if the live storages are the same afterwards. Only a racing creation can change them. */
+    private CompletableFuture<Void> load(
+            FileLoads loads, PointManifest point, PointManifest.Entry entry, SavedFile file) {
+        return live().thenCompose(live -> bench.counts()
+                .now()
+                .thenCompose(now -> loads.load(
+                        entry, file, live, point.recounts(now, bench.settings().retiredSites())))
+                .thenCompose(loaded -> live())
+                .thenAccept(after -> {
+                    if (!after.equals(live)) {
+                        throw new Unavailable("the storages of table " + table + " to stay as they are");
+                    }
+                }));
+    }
+
+    private CompletableFuture<List<Storage>> live() {
+        return bench.catalog().load(table.name()).thenApply(facts -> {
+            List<Storage> live = table.in(facts)
+                    .orElseThrow(table::notFound)
+                    .viewIn(bench.settings().site())
+                    .live();
+            if (live.isEmpty()) {
+                throw table.notReady();
+            }
+            return live;
+        });
+    }
+
+    private CompletableFuture<Boolean> spread() {
+        return repairs.get()
+                .run("restore", Optional.of(List.of(table.name())), run::isWanted)
+                .thenCompose(state -> state == RepairRequests.State.DONE
+                        ? bench.record(table, Stage.WHOLE, "").thenApply(recorded -> true)
+                        : completedFuture(false));
+    }
+}

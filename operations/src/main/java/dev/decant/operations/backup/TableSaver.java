@@ -1,0 +1,263 @@
+package dev.decant.operations.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.catalog.Step;
+import dev.decant.protocol.catalog.TableFacts;
+import dev.decant.protocol.catalog.TableIncarnation;
+import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
+import dev.decant.protocol.row.Storage;
+import dev.decant.protocol.support.Async;
+import dev.decant.store.backup.BackupCalls;
+import dev.decant.store.backup.BackupCalls.Saved;
+import dev.decant.store.backup.DamagedObject;
+import dev.decant.store.backup.SavedFile;
+import dev.decant.store.format.Holder;
+import dev.decant.store.format.Shard;
+import dev.decant.store.port.Bucket;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Adds one table to a point.
+ *
+ * <p>It reads the storage to which the site last switched, which has all that the site has acknowledged. A chain belongs to one such
+ * switch, its <em>era</em>. It cannot go on through a move, whose fill no log shows, nor be merged with the rows from after a
+ * collection, which lack the markers that hide the chain's deleted documents.
+ */
+final class TableSaver {
+    private static final int SHARDS_AT_ONCE = 16;
+
+    /** A step that fails so often may do so because the table has moved, so its facts are read again. */
+    private static final int TRIES = 3;
+
+    private record Reading(TableIncarnation table, Storage storage, String era) {}
+
+    /** What a try has saved so far. The next goes on from there, unless the era has changed. */
+    private static final class Draft {
+        final String era;
+        final String chain;
+        final Optional<ChainManifest> before;
+        final Map<Integer, ChainManifest.Part> parts = new TreeMap<>();
+        final Map<Integer, Key> cuts = new HashMap<>();
+        final List<SavedFile> added = new ArrayList<>();
+
+        Draft(String era, String chain, Optional<ChainManifest> before) {
+            this.era = era;
+            this.chain = chain;
+            this.before = before;
+        }
+    }
+
+    private final JobRun run;
+    private final BackupBench bench;
+    private final BackupJob point;
+    private final String name;
+    private final long cluster;
+    private Optional<ChainHead> head;
+    private Optional<Draft> draft = Optional.empty();
+
+    TableSaver(JobRun run, String name, long cluster, Optional<ChainHead> head) {
+        this.run = run;
+        this.bench = run.bench();
+        this.point = run.job();
+        this.name = name;
+        this.cluster = cluster;
+        this.head = head;
+    }
+
+    /** Empty if the site can have acknowledged no write to a table that still has this name. */
+    CompletableFuture<Optional<ChainHead>> save() {
+        return run.persist(() -> bench.catalog()
+                .load(name)
+                .thenCompose(facts -> readingOf(facts)
+                        .map(reading -> draftFor(reading)
+                                .thenCompose(it -> saveShards(reading, it).thenCompose(saved -> finish(reading, it)))
+                                .thenApply(Optional::of))
+                        .orElseGet(() -> completedFuture(Optional.empty()))));
+    }
+
+    private Optional<Reading> readingOf(TableFacts facts) {
+        String site = bench.settings().site();
+        return facts.current()
+                .filter(it -> !facts.restoreOf(it).isAwaitedIn(site)
+                        && !it.wasNeverServedIn(site, bench.settings().sites()))
+                .map(table -> {
+                    Storage storage = table.lastSwitchIn(site)
+                            .filter(last -> table.stillLiveIn(site).isEmpty())
+                            .orElseThrow(() -> new Unavailable("table " + name + " to switch to its new storage"));
+                    String switched = table.orders().stream()
+                            .filter(it ->
+                                    it.reached(Step.PROMOTED) && it.order().kind() != Order.Kind.EXPIRY)
+                            .map(it -> it.rank().key())
+                            .findFirst()
+                            .orElse("");
+                    return new Reading(table, storage, String.join(" ", point.bucket(), storage.id(), switched));
+                });
+    }
+
+    private CompletableFuture<Draft> draftFor(Reading reading) {
+        if (draft.filter(it -> it.era.equals(reading.era)).isPresent()) {
+            return completedFuture(draft.get());
+        }
+        Optional<PointManifest.Entry> last =
+                head.filter(it -> it.era().equals(reading.era)).map(ChainHead::table);
+        return last.map(this::goingOnFrom)
+                .orElseGet(() -> completedFuture(Optional.empty()))
+                .thenApply(before -> {
+                    String chain = before.isPresent()
+                            ? last.orElseThrow().chain()
+                            : BackupShelf.chainsOf(point.subject(), cluster)
+                                    + HexFormat.of()
+                                            .toHexDigits(bench.ports()
+                                                    .loop()
+                                                    .random()
+                                                    .nextLong()) + "/";
+                    draft = Optional.of(new Draft(reading.era, chain, before));
+                    return draft.get();
+                });
+    }
+
+    private CompletableFuture<Optional<ChainManifest>> goingOnFrom(PointManifest.Entry last) {
+        return bench.shelf(point.bucket())
+                .read(last)
+                .thenApply(it -> Optional.of(it).filter(manifest -> !manifest.isOutgrown()))
+                .exceptionallyCompose(failure -> Async.cause(failure) instanceof DamagedObject
+                        ? completedFuture(Optional.empty())
+                        : failedFuture(failure));
+    }
+
+    private CompletableFuture<Void> saveShards(Reading reading, Draft into) {
+        List<Shard> shards = Shard.allOf(reading.storage);
+        return Async.forEach(IntStream.range(0, shards.size()).boxed().toList(), SHARDS_AT_ONCE, index -> {
+            Shard shard = shards.get(index);
+            Key end = Key.first(shard.range().to());
+            return Async.repeatWhile(
+                    () -> !end.equals(into.cuts.get(index)),
+                    () -> run.persist(() -> savePiece(reading, into, index, shard), TRIES));
+        });
+    }
+
+    /** The whole shard's changes, or else the next file of all its rows. */
+    private CompletableFuture<Void> savePiece(Reading reading, Draft into, int index, Shard shard) {
+        Optional<ChainManifest.Part> begun = Optional.ofNullable(into.parts.get(index));
+        Optional<ChainManifest.Part> before =
+                into.before.map(it -> it.shards().get(index)).filter(it -> begun.isEmpty());
+        BackupCalls.Save save = new BackupCalls.Save(
+                bench.ports().loop().random().nextLong(),
+                shard,
+                point.bucket(),
+                into.chain,
+                into.cuts.getOrDefault(index, Key.first(shard.range().from())),
+                before.map(ChainManifest.Part::mark));
+        // Before, so that the rows are back if they had gone with old disks, and after, in case they went meanwhile.
+        return requireProven(reading, shard)
+                .thenCompose(proven -> bench.replicas().atReader(shard, reader -> ask(reader, save), run::isWanted))
+                .thenCompose(saved -> requireProven(reading, shard).thenRun(() -> {
+                    List<SavedFile> files = new ArrayList<>((saved.isIncrement() ? before : begun)
+                            .map(ChainManifest.Part::files)
+                            .orElse(List.of()));
+                    saved.files().stream().filter(it -> !files.contains(it)).forEach(it -> {
+                        files.add(it);
+                        into.added.add(it);
+                    });
+                    // Each piece has its own snapshot, so the next point must read the log from the earliest.
+                    into.parts.put(
+                            index,
+                            new ChainManifest.Part(
+                                    begun.map(it -> it.mark().lower(saved.mark()))
+                                            .orElse(saved.mark()),
+                                    files));
+                    into.cuts.put(index, saved.end());
+                    if (!saved.files().isEmpty()) {
+                        run.advanced();
+                    }
+                }));
+    }
+
+    private CompletableFuture<?> requireProven(Reading reading, Shard shard) {
+        return reading.table
+                .owedIn(bench.settings().site())
+                .<CompletableFuture<?>>map(owed -> bench.replicas().requireProven(reading.storage, shard, owed))
+                .orElseGet(Async::done);
+    }
+
+    private CompletableFuture<Saved> ask(Holder reader, BackupCalls.Save save) {
+        return bench.untilAnswered(
+                () -> bench.store()
+                        .quorums()
+                        .patient()
+                        .call(
+                                reader,
+                                BackupCalls.SAVE,
+                                save,
+                                bench.store().limits().callTimeout())
+                        .thenApply(it -> it.body().saved()),
+                run::isWanted);
+    }
+
+    private CompletableFuture<ChainHead> finish(Reading reading, Draft saved) {
+        ChainManifest manifest = new ChainManifest(
+                List.copyOf(saved.parts.values()),
+                saved.before.map(ChainManifest::first).orElse(ChainManifest.Size.NOTHING.plus(saved.added)),
+                saved.before.map(it -> it.later().plus(saved.added)).orElse(ChainManifest.Size.NOTHING));
+        if (saved.before.filter(it -> it.files().equals(manifest.files())).isPresent()) {
+            ChainHead same = head.orElseThrow();
+            return requireWhole(same.table(), manifest).thenApply(whole -> same);
+        }
+        return bench.shelf(point.bucket()).put(saved.chain, manifest).thenCompose(written -> {
+            PointManifest.Entry entry = new PointManifest.Entry(
+                    name,
+                    reading.table.number(),
+                    reading.storage.separator(),
+                    manifest.files().stream()
+                            .mapToLong(SavedFile::greatestMicros)
+                            .max()
+                            .orElse(0),
+                    saved.chain,
+                    written.name().substring(saved.chain.length()));
+            long earlier = head.filter(it -> it.point().equals(point.id()))
+                    .map(ChainHead::bytes)
+                    .orElse(0L);
+            ChainHead next = new ChainHead(
+                    entry,
+                    reading.era,
+                    point.id(),
+                    earlier
+                            + written.bytes()
+                            + ChainManifest.Size.NOTHING.plus(saved.added).bytes());
+            return requireWhole(entry, manifest)
+                    .thenCompose(whole -> bench.board()
+                            .record(point.subject(), next, bench.store().micros()))
+                    .thenApply(recorded -> next);
+        });
+    }
+
+    /** Else one lost object would spoil every later point of the table. It costs a call for each thousand objects, and reads none. */
+    private CompletableFuture<Void> requireWhole(PointManifest.Entry entry, ChainManifest manifest) {
+        return bench.shelf(point.bucket()).bucket().list(entry.chain()).thenAccept(listed -> {
+            Map<String, Long> sizes =
+                    listed.stream().collect(Collectors.toMap(Bucket.Entry::name, Bucket.Entry::bytes, Math::max));
+            if (sizes.containsKey(BackupShelf.SPOILED)
+                    || !sizes.containsKey(entry.manifest())
+                    || manifest.files().stream().anyMatch(it -> sizes.getOrDefault(it.name(), -1L) != it.bytes())) {
+                head = Optional.empty();
+                draft = Optional.empty();
+                throw new Unavailable("a new chain for table " + name + ", as an object in " + entry.chain()
+                        + " is missing or damaged");
+            }
+            run.advanced();
+        });
+    }
+}

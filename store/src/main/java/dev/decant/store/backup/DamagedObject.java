@@ -1,0 +1,21 @@
+package dev.decant.store.backup;
+
+import dev.decant.protocol.port.ExpectedFailure;
+
+/** The bucket has answered, and an object is missing or is not what was put. Unlike an outage, trying again will not help. */
+public final class DamagedObject extends RuntimeException implements ExpectedFailure {
+    private static final long serialVersionUID = 1;
+
+    /** @param message names the object */
+    public DamagedObject(String message) {
+        super(message, null, false, false);
+    }
+
+    public static DamagedObject missing(String name) {
+        return new DamagedObject("the object " + name + " is missing from the bucket");
+    }
+
+    public static DamagedObject changed(String name) {
+        return new DamagedObject("the object " + name + " is damaged");
+    }
+}

@@ -1,0 +1,40 @@
+package dev.decant.store.port;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A store of objects outside the cluster, which every site reaches. Its futures end on the loop, and within a timeout.
+ *
+ * <p>Every failure is an {@link dev.decant.protocol.port.Unavailable}, whose message has no keys in it. A call that has failed may still
+ * take effect, however late, so a name must never be used for two contents. An object may be lost or damaged at any time, so whoever
+ * reads one checks it.
+ *
+ * <p>A name is a path of parts that match {@code [a-z0-9][a-z0-9_.:-]*}, with a slash between them. A folder is the start of a name up
+ * to and with a slash.
+ */
+public interface Bucket {
+    /** @param name without the folder. That of a folder within it ends in a slash, and has no bytes */
+    record Entry(String name, long bytes) {
+        public boolean isFolder() {
+            return name.endsWith("/");
+        }
+    }
+
+    /** Done once the object is durable, and every later call sees all of it. Nobody ever sees a part. */
+    CompletableFuture<Void> put(String name, byte[] bytes);
+
+    /**
+     * So many bytes from that offset, or fewer if the object ends before. Empty only if the bucket answers, and has no such object.
+     *
+     * @param length at least 1
+     */
+    CompletableFuture<Optional<byte[]>> get(String name, long offset, int length);
+
+    /** What lies directly in the folder, in the order of the names. It may name a folder that has become empty. */
+    CompletableFuture<List<Entry>> list(String folder);
+
+    /** An object that is not there is no failure. */
+    CompletableFuture<Void> delete(String name);
+}
