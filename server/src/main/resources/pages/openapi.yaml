@@ -27,6 +27,7 @@ tags:
   - {name: Tables, description: "A table has a placement and a shard count, and a move changes either."}
   - {name: Moves, description: "A cancel and a rollback are moves too. From `expired` on, a move's state speaks of the old copy."}
   - {name: Batches, description: "Plans, the batches of moves that they make, and the placements that tables move between."}
+  - {name: Policies, description: "A policy makes a plan again and again, and applies it as an ordinary batch. None exists by default."}
   - {name: Repairs, description: "Sites converge unasked. A repair says when they have."}
   - {name: Backups, description: "Storage nodes write points to a bucket. A point has every write that its site acknowledged before it began, and is no snapshot. Backups need a token without a prefix."}
   - {name: Sites, description: "Moves need every site, until one that is lost is retired."}
@@ -421,6 +422,32 @@ paths:
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
+  /v1/tables/{table}/pin:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    put:
+      tags: [Policies]
+      operationId: pinTable
+      summary: Keep policies and proposed plans from moving a table
+      description: A move that has begun goes on, and an operator can still move the table.
+      x-role: operator
+      parameters:
+        - {name: id, in: query, description: "With it, no other table of that name is touched.", schema: {$ref: "#/components/schemas/TableId"}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Policies]
+      operationId: unpinTable
+      summary: Lift a table's pin
+      x-role: operator
+      parameters:
+        - {name: id, in: query, description: "With it, no other table of that name is touched.", schema: {$ref: "#/components/schemas/TableId"}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
   /v1/tables/{table}/usage:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
@@ -616,14 +643,67 @@ paths:
               type: object
               required: [kind]
               properties:
-                kind: {enum: [rebalance, split-hot, archive, drain]}
+                kind: {enum: [rebalance, split-hot, archive, warm, drain]}
                 placement: {type: string, description: The one to drain.}
-                to: {type: string, description: Where to archive or drain to.}
+                to: {type: string, description: "Where to archive, warm or drain to."}
                 idle: {type: string, description: "For an archive, such as 30d."}
+                rate: {type: integer, description: "Requests a second: of a shard for split-hot (default 500), of a table for warm (default 10)."}
+                tablePrefix: {type: string, description: Only the tables whose names start so.}
+                maxBytes: {type: integer, description: The most that its tables may have together.}
+                cooldown: {type: string, description: Leave out the tables that have moved within this time.}
+                retain: {type: string, description: "For every line. Without it, a rebalance retains nothing on a node that is nearly full."}
       responses:
         "200":
           description: A plan file to read, edit and apply.
-          content: {application/json: {schema: {type: object, required: [plan, moves, bytes, seconds], properties: {plan: {type: string}, moves: {type: integer}, bytes: {type: integer}, seconds: {type: integer}}}}}
+          content: {application/json: {schema: {type: object, required: [plan, moves, bytes, seconds], properties: {plan: {type: string}, moves: {type: integer}, bytes: {type: integer}, seconds: {type: integer}, savedBytes: {type: integer, description: "An estimate of the disk that each site saves once the old copies are purged. Negative if the tables take more."}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/policies:
+    get:
+      tags: [Policies]
+      operationId: listPolicies
+      summary: List policies
+      x-role: reader
+      responses:
+        "200":
+          description: By name.
+          content: {application/json: {schema: {type: object, required: [policies], properties: {policies: {type: array, items: {$ref: "#/components/schemas/Policy"}}}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+
+  /v1/policies/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.:-]{0,63}$"}}]
+    get:
+      tags: [Policies]
+      operationId: getPolicy
+      summary: Show a policy and its last run
+      x-role: reader
+      responses:
+        "200": {description: The policy., content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [Policies]
+      operationId: setPolicy
+      summary: Set a policy
+      description: It replaces one of that name, and runs at once unless nothing has changed. A `400` names the field that is wrong, or that does not go with the kind.
+      x-role: operator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PolicyTerms"}}}
+      responses:
+        "200": {description: The policy., content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [Policies]
+      operationId: deletePolicy
+      summary: Delete a policy
+      description: Its moves that have begun go on, and the others are skipped.
+      x-role: operator
+      responses:
+        "200": {description: It is deleted., content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
 
@@ -1589,6 +1669,7 @@ components:
         move: {oneOf: [{$ref: "#/components/schemas/Move"}, {type: "null"}], description: The latest one.}
         home: {type: string, description: "The one site that decides its conditions, or `any` if each decides for itself. A retired home is shown until its successor decides."}
         keySeparator: {type: [string, "null"], description: Null unless its keys are ordered.}
+        pinned: {type: boolean, description: Whether policies and proposed plans leave it alone.}
         bytes: {type: [integer, "null"], description: "With `sizes=true`: an estimate of one copy's size, or null if its nodes did not answer."}
         restoring: {type: boolean, description: "Whether it is being restored from a bucket, and is not whole in this site yet. Its documents get `503` until then."}
         restoreFailed: {type: [string, "null"], description: "Why it cannot become whole."}
@@ -1821,6 +1902,38 @@ components:
                   allOf: [{$ref: "#/components/schemas/Traffic"}]
                   required: [name, role, url, ready, ageSeconds]
                   properties: {name: {type: string}, role: {enum: [server, mover]}, url: {type: string}, ready: {type: boolean}, ageSeconds: {type: number}, release: {type: string, description: Absent if its site has not told.}}
+    PolicyTerms:
+      type: object
+      required: [kind]
+      properties:
+        kind: {enum: [rebalance, split-hot, archive, warm]}
+        tablePrefix: {type: string, description: Only the tables whose names start so.}
+        to: {type: [string, "null"], description: "Where to archive or warm to. By default a cold or a hot placement in the table's sites."}
+        idle: {type: [string, "null"], description: "For archive, which needs it: no client has used the table for so long. Backups and moves are no use."}
+        rate: {type: [integer, "null"], minimum: 1, description: "Requests a second in all sites: of a shard for split-hot (default 500), of a table for warm (default 10)."}
+        every: {type: string, description: "10m by default, and at least 5s."}
+        window: {type: [string, "null"], description: "In UTC, such as 01:00-06:00. Outside it no move begins, and copies wait. A move that has reached `mirroring` goes on."}
+        maxBytesPerDay: {type: [integer, "null"], minimum: 0, description: Bounds the bytes of the tables that it has ordered in the last 24 hours.}
+        cooldown: {type: string, description: "A table that has moved within this time is left alone. 7d by default for archive and rebalance, and otherwise none."}
+        retain: {type: [string, "null"], description: "How long its moves keep their old copies. By default 24h, but a rebalance keeps none on a node that is nearly full."}
+        dryRun: {type: boolean, description: A run only reports.}
+    Policy:
+      allOf:
+        - $ref: "#/components/schemas/PolicyTerms"
+        - type: object
+          required: [name, lastRun]
+          properties:
+            name: {type: string}
+            lastRun:
+              type: [object, "null"]
+              description: Null until it has run as it is now.
+              required: [at, batch, moves, skipped]
+              properties:
+                at: {type: string, format: date-time}
+                batch: {type: [string, "null"]}
+                moves: {type: array, items: {type: string}, description: "The tables that it ordered, or in a dry run would have. At most 1,000."}
+                skipped: {type: array, items: {type: object, required: [table, why], properties: {table: {type: string}, why: {type: string}}}, description: The first 200.}
+                problem: {type: [string, "null"], description: "Why it could make or apply no plan, as in a cut."}
     Batch:
       type: object
       required: [name, state, createdAt, moves, progress, etaSeconds, waitingFor, problems]
@@ -1910,6 +2023,8 @@ components:
         - {const: table-not-found, title: "404", description: "There is no such table, or it is not usable yet."}
         - {const: move-not-found, title: "404", description: The table has no such move.}
         - {const: batch-not-found, title: "404", description: There is no such batch.}
+        - {const: policy-not-found, title: "404", description: There is no such policy.}
+        - {const: too-many-policies, title: "409", description: There can be at most 100.}
         - {const: placement-not-found, title: "404", description: There is no such placement.}
         - {const: feed-not-found, title: "404", description: This site has no such feed.}
         - {const: repair-not-found, title: "404", description: There is no such repair.}

@@ -20,6 +20,7 @@ import dev.decant.cli.verb.MoveVerbs;
 import dev.decant.cli.verb.NodeVerbs;
 import dev.decant.cli.verb.PlacementVerbs;
 import dev.decant.cli.verb.PlanVerbs;
+import dev.decant.cli.verb.PolicyVerbs;
 import dev.decant.cli.verb.RepairVerbs;
 import dev.decant.cli.verb.RestoreVerb;
 import dev.decant.cli.verb.SiteVerbs;
@@ -69,6 +70,7 @@ public final class Decant {
             PlanVerbs.class,
             ApplyVerb.class,
             BatchVerbs.class,
+            PolicyVerbs.class,
             PlacementVerbs.class,
             BackgroundVerbs.class,
             NodeVerbs.class,

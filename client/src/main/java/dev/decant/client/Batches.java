@@ -2,14 +2,13 @@ package dev.decant.client;
 
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Many moves at once: a plan is a text that lists them, and applying it makes a batch. */
 public final class Batches {
     private final Transport transport;
 
-    /** A proposed plan, with the size and time that it should take. */
-    public record Proposal(String plan, int moves, long bytes, double seconds) {}
+    /** A proposed plan, with the size and time that it should take, and the disk that it should save in each site. */
+    public record Proposal(String plan, int moves, long bytes, double seconds, long savedBytes) {}
 
     /** What applying a plan would do; nothing, if it was {@code applied} before. */
     public record Preview(String name, boolean applied, long bytes, double seconds, List<PlannedMove> moves) {}
@@ -23,12 +22,6 @@ public final class Batches {
 
     public record Skipped(String table, String reason) {}
 
-    private record Goal(
-            String kind,
-            @Nullable String placement,
-            @Nullable String to,
-            @Nullable String idle) {}
-
     private record Submission(String plan, boolean dryRun) {}
 
     Batches(Transport transport) {
@@ -36,21 +29,21 @@ public final class Batches {
     }
 
     public Call<Proposal> planRebalance() {
-        return propose(new Goal("rebalance", null, null, null));
+        return propose(PlanTerms.rebalance());
     }
 
     public Call<Proposal> planSplitHot() {
-        return propose(new Goal("split-hot", null, null, null));
+        return propose(PlanTerms.splitHot());
     }
 
     /** Plans to move the tables that were idle so long to a placement; the server picks one for null. */
     public Call<Proposal> planArchive(Duration idle, String to) {
-        return propose(new Goal("archive", null, to, Request.spell(idle)));
+        return propose(PlanTerms.archive(idle).to(to));
     }
 
     /** Plans to empty a placement into another; the server picks for null. */
     public Call<Proposal> planDrain(String placement, String to) {
-        return propose(new Goal("drain", placement, to, null));
+        return propose(PlanTerms.drain(placement).to(to));
     }
 
     public Call<Preview> preview(String plan) {
@@ -95,7 +88,8 @@ public final class Batches {
         return transport.call(Request.post("batches", name, "expire"), Swept.class);
     }
 
-    private Call<Proposal> propose(Goal goal) {
-        return transport.call(Request.post("plans").body(goal), Proposal.class);
+    /** Changes nothing. */
+    public Call<Proposal> propose(PlanTerms terms) {
+        return transport.call(Request.post("plans").body(terms.fields()), Proposal.class);
     }
 }

@@ -81,6 +81,10 @@ public final class DecantClient {
         return new Batches(transport);
     }
 
+    public Policies policies() {
+        return new Policies(transport);
+    }
+
     public Placements placements() {
         return new Placements(transport);
     }

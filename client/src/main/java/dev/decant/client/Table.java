@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param home the one site that takes its conditional writes, or {@link #ANY_HOME}
  * @param restoring whether it is being restored from a bucket, and is not whole in that server's site yet
  * @param restoreFailed null, or why it cannot become whole
+ * @param pinned whether policies and proposed plans leave it alone
  */
 public record Table(
         String name,
@@ -28,7 +29,8 @@ public record Table(
         @Nullable Long bytes,
         String home,
         boolean restoring,
-        @Nullable String restoreFailed) {
+        @Nullable String restoreFailed,
+        boolean pinned) {
     /** Every site decides the table's conditions for itself, so two of them can both win. */
     public static final String ANY_HOME = "any";
 

@@ -105,6 +105,15 @@ public final class Tables {
                 Table.class);
     }
 
+    /** Keeps policies and proposed plans from moving the table. An operator still can. */
+    public Call<Table> pin(String name) {
+        return transport.call(Request.put("tables", name, "pin"), Table.class);
+    }
+
+    public Call<Table> unpin(String name) {
+        return transport.call(Request.delete("tables", name, "pin"), Table.class);
+    }
+
     public Call<Table> get(String name) {
         return transport.call(Request.get("tables", name), Table.class);
     }

@@ -26,6 +26,7 @@ import dev.decant.server.api.OpsRoutes;
 import dev.decant.server.api.PageRoutes;
 import dev.decant.server.api.PlacementRoutes;
 import dev.decant.server.api.PlanRoutes;
+import dev.decant.server.api.PolicyRoutes;
 import dev.decant.server.api.Renderer;
 import dev.decant.server.api.RepairRoutes;
 import dev.decant.server.api.ReplicaHints;
@@ -98,10 +99,11 @@ final class ApiServer implements ProcessRole {
                 new OpsRoutes(loop, writes, parser, renderer, new ImportThrottle(loop, role.repairs()::hasBacklog)),
                 new ScanRoutes(role.documents(), role.counts(), renderer),
                 new BackupRoutes(role.backups()),
-                new TableRoutes(role.tables(), role.homes(), role.backups(), components.ports()),
+                new TableRoutes(role.tables(), role.homes(), role.backups(), role.pins(), components.ports()),
                 new FeedRoutes(role.feeds(), writes.secrets(), renderer),
                 new MoveRoutes(role.moves()),
                 new PlanRoutes(role.plans()),
+                new PolicyRoutes(role.policies()),
                 new BatchRoutes(role.batches(), role.plans()),
                 new BackgroundRoutes(role.background(), role.batches()),
                 new PlacementRoutes(role.plans(), new ClusterFounder(components.store())::withGroups),

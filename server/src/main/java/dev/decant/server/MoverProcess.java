@@ -2,6 +2,7 @@ package dev.decant.server;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.operations.role.MoverRole;
+import dev.decant.protocol.port.Aside;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.sites.SiteRegistry;
 import dev.decant.protocol.support.Async;
@@ -13,9 +14,11 @@ import dev.decant.server.monitoring.BackupGauges;
 import dev.decant.server.monitoring.NodeGauges;
 import dev.decant.server.monitoring.SiteGauges;
 import dev.decant.server.monitoring.SiteReports;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 
 /** The mover's role, which also reports on its site. */
 final class MoverProcess implements ProcessRole {
@@ -34,7 +37,12 @@ final class MoverProcess implements ProcessRole {
     MoverProcess(SharedComponents components) {
         Ports ports = components.ports();
         Limits limits = components.settings().limits();
-        role = new MoverRole(ports, components.settings(), components.store(), components.buckets());
+        role = new MoverRole(
+                ports,
+                components.settings(),
+                components.store(),
+                components.buckets(),
+                new Aside(ports.loop(), Executors.newSingleThreadExecutor(new DefaultThreadFactory("planner", true))));
         backupGauges = new BackupGauges(components.meters());
         sites = components.settings().siteRegistry();
         reports = components.reports();

@@ -73,7 +73,19 @@ public final class Units {
 
     /** Reads {@code 50MB} or {@code 50MB/s} as bytes a second. */
     public static long parseRate(String text) {
-        Matcher quantity = QUANTITY.matcher(text.replaceFirst("/s$", ""));
+        return parseBytes(text.replaceFirst("/s$", ""), "'" + text + "' is not a rate such as 500kB/s or 50MB/s");
+    }
+
+    public static @Nullable Long parseSize(@Nullable String text) {
+        return text == null
+                ? null
+                : parseBytes(
+                        text.matches("[0-9]+") ? text + "B" : text,
+                        "'" + text + "' is not a size such as 500GB or 10TB");
+    }
+
+    private static long parseBytes(String text, String otherwise) {
+        Matcher quantity = QUANTITY.matcher(text);
         if (quantity.matches()) {
             for (int unit = 0; unit < SIZES.size(); unit++) {
                 if (SIZES.get(unit).equalsIgnoreCase(quantity.group(2))) {
@@ -81,6 +93,6 @@ public final class Units {
                 }
             }
         }
-        throw ExitCode.USAGE.because("'" + text + "' is not a rate such as 500kB/s or 50MB/s");
+        throw ExitCode.USAGE.because(otherwise);
     }
 }

@@ -1,7 +1,7 @@
 package dev.decant.cli.verb;
 
 import dev.decant.client.Batches.Proposal;
-import dev.decant.client.Call;
+import dev.decant.client.PlanTerms;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,17 +15,25 @@ import picocli.CommandLine.Parameters;
 
                 Examples:
                   decant plan archive --idle 30d > archive.plan
-                  decant plan drain hot --to cold > drain.plan
+                  decant plan warm --prefix reviews: --max-bytes 1TB > warm.plan
+          decant plan drain hot --to cold > drain.plan
                   decant apply drain.plan""")
 public final class PlanVerbs {
     @Command(description = "Even out the placements' disks.")
-    void rebalance(@Mixin CommandSession session) {
-        print(session, session.client().batches().planRebalance());
+    void rebalance(@Mixin ScopeOptions.OfPlan scope, @Mixin CommandSession session) {
+        print(session, scope.narrow(PlanTerms.rebalance()));
     }
 
     @Command(name = "split-hot", description = "Give more shards to tables whose shards are too large or too busy.")
-    void splitHot(@Mixin CommandSession session) {
-        print(session, session.client().batches().planSplitHot());
+    void splitHot(
+            @Option(
+                            names = "--rate",
+                            paramLabel = "N",
+                            description = "The most requests a second of a shard (default 500).")
+                    Long rate,
+            @Mixin ScopeOptions.OfPlan scope,
+            @Mixin CommandSession session) {
+        print(session, scope.narrow(PlanTerms.splitHot().rate(rate)));
     }
 
     @Command(description = "Move tables that nobody uses to cold storage.")
@@ -38,8 +46,20 @@ public final class PlanVerbs {
                     Duration idle,
             @Option(names = "--to", paramLabel = "PLACEMENT", description = "Where to (default: a cold placement).")
                     String to,
+            @Mixin ScopeOptions.OfPlan scope,
             @Mixin CommandSession session) {
-        print(session, session.client().batches().planArchive(idle, to));
+        print(session, scope.narrow(PlanTerms.archive(idle).to(to)));
+    }
+
+    @Command(description = "Bring busy tables back from cold storage.")
+    void warm(
+            @Option(names = "--rate", paramLabel = "N", description = "Over so many requests a second (default 10).")
+                    Long rate,
+            @Option(names = "--to", paramLabel = "PLACEMENT", description = "Where to (default: a hot placement).")
+                    String to,
+            @Mixin ScopeOptions.OfPlan scope,
+            @Mixin CommandSession session) {
+        print(session, scope.narrow(PlanTerms.warm().rate(rate).to(to)));
     }
 
     @Command(description = "Move every table off a placement.")
@@ -50,12 +70,13 @@ public final class PlanVerbs {
                             paramLabel = "PLACEMENT",
                             description = "Where to (default: wherever there is room).")
                     String to,
+            @Mixin ScopeOptions.OfPlan scope,
             @Mixin CommandSession session) {
-        print(session, session.client().batches().planDrain(placement, to));
+        print(session, scope.narrow(PlanTerms.drain(placement).to(to)));
     }
 
-    private static void print(CommandSession session, Call<Proposal> call) {
-        Proposal proposal = call.execute();
+    private static void print(CommandSession session, PlanTerms terms) {
+        Proposal proposal = session.client().batches().propose(terms).execute();
         session.show(proposal, p -> p.plan().stripTrailing());
         session.terminal()
                 .note("Proposed " + BatchText.estimate(proposal.moves(), proposal.bytes(), proposal.seconds()) + ".");

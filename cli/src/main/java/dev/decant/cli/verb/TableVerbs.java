@@ -33,6 +33,7 @@ import picocli.CommandLine.Parameters;
                 Examples:
                   decant table create reviews --placement hot --shards 16
                   decant table list reviews:
+          decant table pin reviews
                   decant table revert reviews --at 2027-01-05T09:00:00Z --dry-run
           decant table delete reviews --retain 7d""",
         subcommands = {TableRestoreVerb.class, TableRevertVerb.class})
@@ -123,6 +124,26 @@ public final class TableVerbs {
                 it -> hasHome(it) ? Reading.of("done") : new Reading("handing over", null, "every site must confirm"));
         requireHome(homed, site, ExitCode.FAILED);
         change.show(homed, it -> "The home of " + name + " is " + site + ".");
+    }
+
+    @Command(description = "Keep policies and proposed plans from moving a table. You still can.")
+    void pin(
+            @Parameters(paramLabel = "TABLE", description = "The table's name.") String name,
+            @Mixin ChangeSession change) {
+        change.client().tables().get(name).execute();
+        if (change.proceedsTo("pin " + name)) {
+            change.show(change.client().tables().pin(name).execute(), it -> name + " is pinned.");
+        }
+    }
+
+    @Command(description = "Let policies and proposed plans move a table again.")
+    void unpin(
+            @Parameters(paramLabel = "TABLE", description = "The table's name.") String name,
+            @Mixin ChangeSession change) {
+        change.client().tables().get(name).execute();
+        if (change.proceedsTo("lift the pin of " + name)) {
+            change.show(change.client().tables().unpin(name).execute(), it -> name + " is not pinned.");
+        }
     }
 
     @Command(aliases = "ls", description = "List tables by name.")
@@ -295,6 +316,7 @@ public final class TableVerbs {
                 .row("id", table.id())
                 .row("primary", primary(table))
                 .row("home", table.home())
+                .field("pinned", table.pinned() ? "yes" : null)
                 .row("usage", usage);
         if (table.restoring() || table.restoreFailed() != null) {
             columns.row("restore", table.restoreFailed() == null ? "under way" : "failed: " + table.restoreFailed());

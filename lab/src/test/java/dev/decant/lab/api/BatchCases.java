@@ -14,6 +14,8 @@ import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** docs/moving.md. */
 abstract class BatchCases {
@@ -75,6 +77,66 @@ abstract class BatchCases {
 
         api.delete("/v1/tables/lodger?retain=0s").expect(202);
         await(() -> api.delete("/v1/placements/loft").status(), it -> it == 202);
+    }
+
+    @Test
+    void aPolicyArchivesWhatIsIdleAndNotPinned() {
+        List.of("stale:a", "stale:b").forEach(name -> sites.create(name, 1));
+        assertThat(sites.last()
+                        .put("/v1/tables/stale:b/pin", "")
+                        .expect(200)
+                        .get("pinned")
+                        .asBoolean())
+                .isTrue();
+        String policy =
+                "{'kind':'archive','tablePrefix':'stale:','idle':'2s','every':'5s','to':'cold','retain':'0s','dryRun':%s}";
+
+        assertThat(api.put("/v1/policies/tidy", policy.formatted(true))
+                        .expect(200)
+                        .get("cooldown")
+                        .asText())
+                .isEqualTo("7d");
+        JsonNode run = await(
+                () -> sites.last().get("/v1/policies/tidy").expect(200).get("lastRun"),
+                it -> it.path("moves").size() + it.path("skipped").size() == 2);
+        assertThat(run.get("moves").toString() + run.get("skipped") + run.get("batch"))
+                .isEqualTo("[\"stale:a\"][{\"table\":\"stale:b\",\"why\":\"it is pinned\"}]null");
+
+        sites.last().put("/v1/policies/tidy", policy.formatted(false)).expect(200);
+        await(
+                () -> api.get("/v1/tables/stale:a").expect(200),
+                it -> it.at("/primary/placement").asText().equals("cold"));
+        assertThat(api.get("/v1/policies").expect(200).at("/policies/0/name").asText())
+                .isEqualTo("tidy");
+        api.delete("/v1/policies/tidy").expect(200);
+
+        api.get("/v1/policies/tidy").expect(404, "policy-not-found");
+        assertThat(api.get("/v1/tables?prefix=stale:").expect(200).findValuesAsText("pinned"))
+                .containsExactly("false", "true");
+        assertThat(api.delete("/v1/tables/stale:b/pin").expect(200).get("move").isNull())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        {}                                            | kind
+        {'kind':'drain'}                              | kind
+        {'kind':'archive'}                            | idle
+        {'kind':'archive','idle':'soon'}              | idle
+        {'kind':'archive','idle':'1d','to':'nowhere'} | to
+        {'kind':'archive','idle':'1d','rate':5}       | rate
+        {'kind':'warm','to':'cold'}                   | to
+        {'kind':'warm','rate':0}                      | rate
+        {'kind':'rebalance','every':'4s'}             | every
+        {'kind':'rebalance','window':'1-6'}           | window
+        {'kind':'rebalance','maxBytesPerDay':-1}      | maxBytesPerDay
+        {'kind':'rebalance','tablePrefix':'A b'}      | tablePrefix
+        {'kind':'rebalance','nightly':true}           | nightly
+        """)
+    void aBadPolicyIsRefusedByTheNameOfItsField(String body, String field) {
+        Api.Answer answer = api.put("/v1/policies/bad", body);
+        answer.expect(400, "invalid-body");
+        assertThat(answer.json().get("detail").asText()).contains("\"" + field + "\"");
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
 import dev.decant.protocol.documents.TableViews;
 import dev.decant.protocol.port.Unavailable;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Version;
 import dev.decant.protocol.support.SharedRounds;
 import dev.decant.store.catalog.StoreClient;
@@ -36,6 +37,11 @@ public final class HomeGate implements TableViews {
     @Override
     public CompletableFuture<Held> hold(TableRef table) {
         return views.hold(table);
+    }
+
+    @Override
+    public void used(TableRef table, TableView view, Key key) {
+        views.used(table, view, key);
     }
 
     @Override

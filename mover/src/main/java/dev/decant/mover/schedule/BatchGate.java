@@ -6,6 +6,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** What a batch has to say about one of its moves. An order may land long after its batch has been cancelled, or has ended. */
 public interface BatchGate {
+    /** What a policy's move or batch waits for meanwhile. */
+    String WINDOW = "its policy's window to open";
+
+    /** Whether it is a policy's, and has to wait for that unless it is mirroring. */
+    boolean isOutsideWindow(Order order);
+
     /**
      * Whether a queued order may begin, by a look at its batch that is taken now. If not, it has been cancelled. As the
      * order was written before this look, a cancel of the batch that the look misses will find the order.

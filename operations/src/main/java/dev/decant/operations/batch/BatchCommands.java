@@ -13,6 +13,7 @@ import dev.decant.operations.tables.MoveCommands;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
 import dev.decant.protocol.catalog.Order;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.Async;
 import java.time.Duration;
@@ -48,6 +49,22 @@ public final class BatchCommands {
                 .thenCompose(earlier -> earlier.isPresent()
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : review(plan).thenApply(Optional::of));
+    }
+
+    /** Holds each line against the tables and disks as they are now, and refuses none. */
+    CompletableFuture<PlanValidator> check(MovePlan plan) {
+        return PlanValidator.of(plan, settings, catalog, sizer);
+    }
+
+    /** For lines that have been checked. Refused if any site knows of a batch of that name. */
+    CompletableFuture<MoveBatch> applyChecked(MovePlan plan, PlanValidator review, String by) {
+        return batchStore.settle(plan.name()).thenCompose(found -> {
+            if (!found.isEmpty()) {
+                throw new RequestRefused(
+                        RequestRefused.Kind.CONFLICT, "batch-exists", "another mover has applied batch " + plan.name());
+            }
+            return open(plan, review, by);
+        });
     }
 
     /** Fails with {@link InvalidPlan} unless every line is good. The same plan gives the same batch, in any site. */
@@ -190,12 +207,15 @@ public final class BatchCommands {
         if (plan.moves().isEmpty() && plan.problems().isEmpty()) {
             throw new RequestRefused(RequestRefused.Kind.INVALID, "bad-plan", "a plan must have a move");
         }
-        return PlanValidator.of(plan, settings, catalog, sizer).thenApply(review -> {
-            if (!review.problems().isEmpty()) {
-                throw new InvalidPlan(review.problems());
-            }
-            return review;
-        });
+        boolean hasReasons = plan.moves().stream().anyMatch(it -> it.because().isPresent());
+        return (hasReasons ? ports.level().require(FormatLevel.V5, "a line with because=") : Async.done())
+                .thenCompose(reached -> check(plan))
+                .thenApply(review -> {
+                    if (!review.problems().isEmpty()) {
+                        throw new InvalidPlan(review.problems());
+                    }
+                    return review;
+                });
     }
 
     private CompletableFuture<MoveBatch> open(MovePlan plan, PlanValidator review, String by) {

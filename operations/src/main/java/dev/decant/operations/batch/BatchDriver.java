@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.decant.mover.config.Limits;
 import dev.decant.mover.config.Settings;
+import dev.decant.mover.schedule.BatchGate;
 import dev.decant.operations.batch.BatchItem.Stage;
 import dev.decant.operations.batch.BatchStore.Plan;
 import dev.decant.operations.batch.BatchStore.Turn;
@@ -20,9 +21,11 @@ import dev.decant.protocol.support.PeriodicTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -54,6 +57,7 @@ final class BatchDriver {
     private final Header header;
     private final Turn turn;
     private final BatchProgress batchProgress;
+    private final LineGate gate;
     private final BatchWindow ofSmall;
     private final BatchWindow ofLarge;
 
@@ -66,6 +70,9 @@ final class BatchDriver {
 
     /** Items that may have a move in spite of their stage: a stage can be lost with a site, and a refusal can cross an order. */
     private final Map<String, BatchItem> doubted = new LinkedHashMap<>();
+
+    /** Why the next lines cannot be ordered yet. */
+    private Optional<String> obstacle = Optional.empty();
 
     private DesiredState obeyed;
     private long reports;
@@ -83,6 +90,7 @@ final class BatchDriver {
             BatchStore batchStore,
             BatchItemExecutor itemExecutor,
             BatchProgress batchProgress,
+            LineGate gate,
             MoveBatch batch,
             Turn turn,
             List<BatchItem> stored) {
@@ -93,6 +101,7 @@ final class BatchDriver {
         this.header = batch.header();
         this.turn = turn;
         this.batchProgress = batchProgress;
+        this.gate = gate;
         this.ofSmall = new BatchWindow(ports.loop());
         this.ofLarge = new BatchWindow(ports.loop());
         this.obeyed = batch.progress().obeyed();
@@ -166,14 +175,41 @@ final class BatchDriver {
     }
 
     private CompletableFuture<Void> fillWindows(DesiredState desired) {
+        obstacle = Optional.of(BatchGate.WINDOW).filter(any -> gate.isOutsideWindow(header.origin()));
+        if (obstacle.isPresent()) {
+            return Async.done();
+        }
+
         // Every round looks at each queued move, so the queue is only as long as the movers' pace needs.
         int queue = Math.min(limits.batchQueue(), LEAST_QUEUE + 2 * lastOrdered);
         List<BatchItem> next = new ArrayList<>(next(false, limits.batchWindow(), queue));
         lastOrdered = next.size();
         next.addAll(next(true, limits.batchWindowOfLarge(), limits.batchQueueOfLarge()));
-        if (next.isEmpty()) {
-            return Async.done();
-        }
+        return stillWanted(next).thenCompose(wanted -> wanted.isEmpty() ? Async.done() : order(wanted, desired));
+    }
+
+    /** Refuses the lines whose reasons no longer hold. One that cannot be told goes on waiting. */
+    private CompletableFuture<List<BatchItem>> stillWanted(List<BatchItem> next) {
+        List<BatchItem> skipped = new ArrayList<>();
+        Set<BatchItem> passed = new HashSet<>();
+        return Async.forEach(
+                        next,
+                        limits.tablesMeasuredAtOnce(),
+                        item -> obstacle.isPresent()
+                                ? Async.done()
+                                : gate.objectionTo(header, item)
+                                        .thenAccept(why -> why.ifPresentOrElse(
+                                                it -> skipped.add(item.refused(it)), () -> passed.add(item)))
+                                        .exceptionally(failure -> {
+                                            obstacle = Optional.of("a check of its lines' reasons ("
+                                                    + Async.cause(failure).getMessage() + ")");
+                                            return tolerate(failure);
+                                        }))
+                .thenCompose(checked -> store(skipped))
+                .thenApply(stored -> next.stream().filter(passed::contains).toList());
+    }
+
+    private CompletableFuture<Void> order(List<BatchItem> next, DesiredState desired) {
         return store(next)
                 .thenCompose(stored -> batchStore.findPlan(header.id()))
                 .thenCompose(now -> now.filter(plan ->
@@ -301,7 +337,7 @@ final class BatchDriver {
 
     private CompletableFuture<Void> report(MoveBatch batch) {
         BatchProgress.Summed summed =
-                batchProgress.of(items.values(), lastSeen, watchedClosely(), batch.desired(), obeyed);
+                batchProgress.of(items.values(), lastSeen, watchedClosely(), batch.desired(), obeyed, obstacle);
         Progress progress = summed.progress();
         if (progress.hasEnded() && retained.isEmpty()) {
             return batchStore.reportLast(header, progress);

@@ -1,6 +1,7 @@
 package dev.decant.operations.batch;
 
 import dev.decant.operations.plan.MovePlan;
+import dev.decant.operations.plan.MoveReason;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.row.Coded;
 import dev.decant.protocol.support.RecordCodec;
@@ -13,6 +14,9 @@ import java.time.Duration;
  * @param detail the reason for a refusal, or empty
  */
 record BatchItem(MovePlan.Move move, long bytes, Stage stage, String detail) {
+
+    /** In place of an age to collect, before a reason. Both are written from format level 5 on. */
+    private static final long NO_AGE = -1;
 
     /** Its code is the line's stamp, so that an item never goes back, whichever driver writes last. */
     enum Stage implements Coded {
@@ -51,10 +55,15 @@ record BatchItem(MovePlan.Move move, long bytes, Stage stage, String detail) {
     /** By table, and not by line: a plan that is applied again may have other comments, and must meet its own items. */
     MetadataRow toRow() {
         RecordCodec.Out out = move.write(RecordCodec.out()).number(bytes).text(detail);
-        if (!move.runs().isEmpty() || move.collect().isPresent()) {
+        if (!move.runs().isEmpty()
+                || move.collect().isPresent()
+                || move.because().isPresent()) {
             out.runs(move.runs());
         }
-        move.collect().ifPresent(age -> out.number(age.toMillis()));
+        if (move.collect().isPresent() || move.because().isPresent()) {
+            out.number(move.collect().map(Duration::toMillis).orElse(NO_AGE));
+        }
+        move.because().ifPresent(reason -> reason.write(out));
         return new MetadataRow(move.table().name(), stage.code(), out.seal());
     }
 
@@ -64,8 +73,10 @@ record BatchItem(MovePlan.Move move, long bytes, Stage stage, String detail) {
             long bytes = in.number();
             String detail = in.text();
             MovePlan.Move seated = in.hasMore() ? move.withRuns(in.runs()) : move;
+            long age = in.hasMore() ? in.number() : NO_AGE;
+            MovePlan.Move whole = age == NO_AGE ? seated : seated.collecting(Duration.ofMillis(age));
             return new BatchItem(
-                    in.hasMore() ? seated.collecting(Duration.ofMillis(in.number())) : seated,
+                    in.hasMore() ? whole.because(MoveReason.read(in)) : whole,
                     bytes,
                     Coded.of(Stage.class, line.stamp()),
                     detail);

@@ -139,13 +139,14 @@ final class BatchItemExecutor {
         };
     }
 
-    /** A line waits for a more urgent move of its table, and is ordered once that is promoted. */
+    /** A line waits for a more urgent move of its table, and is ordered once that is promoted. A proposed one does not, as its reason may be gone by then. */
     private CompletableFuture<Seen> awaitIfMoreUrgent(BatchItem item, DesiredState desired, RequestRefused refusal) {
         return catalog.load(item.table())
                 .thenApply(facts -> item.move()
                         .table()
                         .in(facts)
                         .map(TableIncarnation::top)
+                        .filter(top -> item.move().because().isEmpty())
                         .filter(top -> MoveCommands.isMoreUrgent(
                                 top.order().terms(), requestOf(item).terms()))
                         .map(top -> new Seen(

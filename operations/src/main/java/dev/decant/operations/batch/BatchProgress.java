@@ -82,7 +82,8 @@ final class BatchProgress {
             Map<String, MoveStatus> underWay,
             Set<String> watched,
             DesiredState desired,
-            DesiredState obeyed) {
+            DesiredState obeyed,
+            Optional<String> obstacle) {
         Map<Stage, Integer> in = new EnumMap<>(Stage.class);
         filled.keySet().retainAll(underWay.keySet());
         double movesDone = 0;
@@ -121,7 +122,7 @@ final class BatchProgress {
                 new BatchForecast.Work(movesDone, (double) done),
                 new BatchForecast.Work(movesLeft, (double) left),
                 background.limits(),
-                desired.isPause() || background.isAnySiteHeld());
+                desired.isPause() || background.isAnySiteHeld() || obstacle.isPresent());
         MoveBatch.Outlook outlook =
                 needsOperator || counts.waiting() + counts.moving() == 0 ? MoveBatch.Outlook.NONE : timed;
         List<MoveStatus> noted = underWay.values().stream()
@@ -133,7 +134,7 @@ final class BatchProgress {
                         counts,
                         done,
                         outlook.eta().map(Duration::toSeconds),
-                        waitingFor(noted, desired),
+                        waitingFor(noted, desired).or(() -> obstacle.filter(any -> counts.waiting() > 0)),
                         problems),
                 outlook);
     }

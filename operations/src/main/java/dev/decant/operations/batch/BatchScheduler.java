@@ -2,6 +2,7 @@ package dev.decant.operations.batch;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.BatchingDelay;
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.config.Settings;
@@ -21,10 +22,12 @@ import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.Unavailable;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +36,13 @@ import java.util.stream.Stream;
 
 /** Keeps a {@link BatchDriver} going for each unfinished batch of this site that falls to this mover. */
 public final class BatchScheduler implements BatchGate {
+    private static final Duration CHECK_HOLDS = Duration.ofSeconds(3);
+
     private final Ports ports;
     private final Settings settings;
     private final String run;
     private final BackgroundControl background;
+    private final LineGate gate;
     private final Predicate<String> owns;
     private final BatchStore batchStore;
     private final CatalogAccess catalogAccess;
@@ -59,7 +65,9 @@ public final class BatchScheduler implements BatchGate {
             CatalogAccess catalogAccess,
             BatchingDelay batchingDelay,
             BackgroundControl background,
+            LineGate gate,
             Predicate<String> owns) {
+        this.gate = gate;
         this.background = background;
         this.ports = ports;
         this.settings = settings;
@@ -72,6 +80,11 @@ public final class BatchScheduler implements BatchGate {
                 settings,
                 catalogAccess,
                 new TableCommandQueue(ports.loop(), settings, catalogAccess, batchingDelay, facts -> {}));
+    }
+
+    /** For policies, which apply their plans as an operator would. */
+    public BatchCommands commands(StorageSizer sizer) {
+        return new BatchCommands(ports, settings, catalogAccess.catalog(), sizer, moves);
     }
 
     public List<PeriodicTask> routines() {
@@ -93,10 +106,29 @@ public final class BatchScheduler implements BatchGate {
                     .reduce(MoveBatch::plus)
                     .filter(batch -> batch.desired().isCancel() || batch.hasEnded())
                     .isPresent();
-            return isOver
-                    ? cancel(table, order).thenApply(cancelled -> false)
-                    : CompletableFuture.completedFuture(true);
+            return (isOver ? CompletableFuture.completedFuture(true) : hasLostItsReason(table, order, plans))
+                    .thenCompose(isUnwanted -> isUnwanted
+                            ? cancel(table, order).thenApply(cancelled -> false)
+                            : CompletableFuture.completedFuture(true));
         });
+    }
+
+    /** The line was checked when it was ordered, which is recent enough for a move that has hardly waited. */
+    private CompletableFuture<Boolean> hasLostItsReason(String table, Order order, List<MoveBatch> plans) {
+        boolean hasWaited =
+                Math.abs(ports.loop().wallMicros() - order.origin().micros()) > CHECK_HOLDS.toMillis() * 1000;
+        return Async.map(
+                        hasWaited ? plans : List.of(),
+                        plan -> batchStore
+                                .item(plan.header(), table)
+                                .thenCompose(item -> item.map(it -> gate.objectionTo(plan.header(), it))
+                                        .orElse(CompletableFuture.completedFuture(Optional.empty()))))
+                .thenApply(all -> all.stream().anyMatch(Optional::isPresent));
+    }
+
+    @Override
+    public boolean isOutsideWindow(Order order) {
+        return gate.isOutsideWindow(order.origin());
     }
 
     @Override
@@ -166,7 +198,7 @@ public final class BatchScheduler implements BatchGate {
                                 .filter(this::isHome)
                                 .map(it -> it.header().id()))
                 .distinct()
-                .filter(id -> owns.test("batch " + id))
+                .filter(id -> owns.test(id.startsWith(PolicyRunner.BATCH_PREFIX) ? PolicyRunner.WORK : "batch " + id))
                 .toList();
         drivers.keySet().retainAll(own);
         return Async.map(
@@ -225,6 +257,7 @@ public final class BatchScheduler implements BatchGate {
                     batchStore,
                     executor,
                     new BatchProgress(ports, settings, background, batch),
+                    gate,
                     batch,
                     turn,
                     items);

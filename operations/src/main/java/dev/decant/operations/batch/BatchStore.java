@@ -173,6 +173,10 @@ final class BatchStore {
                 .thenApply(rows -> rows.stream().map(BatchItem::of).toList());
     }
 
+    CompletableFuture<Optional<BatchItem>> item(Header header, String table) {
+        return MetadataReads.line(ports, itemsOf(header), table).thenApply(row -> row.map(BatchItem::of));
+    }
+
     CompletableFuture<List<BatchItem>> itemsOfAnySite(Header header) {
         return MetadataReads.all((from, limit) -> metadata.settle(itemsOf(header), from, limit), pageLines)
                 .thenCompose(settled -> items(header));

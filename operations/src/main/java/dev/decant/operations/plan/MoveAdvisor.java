@@ -7,38 +7,44 @@ import dev.decant.mover.capacity.HumanUnits;
 import dev.decant.mover.config.Placement;
 import dev.decant.operations.plan.TableSurvey.Table;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.port.Seating;
 import dev.decant.protocol.row.PlacementName;
+import dev.decant.protocol.row.Storage;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns a survey into one proposal. It leaves moving tables alone, and proposes nothing that would overfill a ring. */
 public final class MoveAdvisor {
-    /** A shard is one partition on three nodes. Reads and copies cost the same a row up to 5 GB; no more was measured. */
-    private static final long SHARD_BYTES = 4L << 30;
-
-    /** Over all sites. One node takes several times this, but it serves other shards too. */
-    private static final double SHARD_REQUESTS_PER_SECOND = 500;
-
-    private static final int MOST_SHARDS = 1 << 16;
-
     /** Placements within this share of their fair load are left as they are. */
     private static final double BALANCED = 0.05;
 
     private final TableSurvey survey;
     private final DiskBudget space;
+    private final DiskBudget spaceBefore;
+    private final Map<String, Set<Long>> crampedGroups = new HashMap<>();
     private final Map<String, Long> bytesByRing = new HashMap<>();
-    private final PlanProposal proposal = new PlanProposal();
+    private final PlanScope scope;
+    private final PlanProposal proposal;
 
     public MoveAdvisor(TableSurvey survey) {
+        this(survey, PlanScope.ALL);
+    }
+
+    public MoveAdvisor(TableSurvey survey, PlanScope scope) {
+        this.scope = scope;
+        this.proposal = new PlanProposal(survey, scope);
         this.survey = survey;
         this.space = new DiskBudget(survey.placements(), survey.disks());
+        this.spaceBefore = new DiskBudget(survey.placements(), survey.disks());
         survey.tables()
                 .forEach(table -> count(table.movingTo().orElse(table.primary()).placement(), table.bytes()));
     }
@@ -77,7 +83,21 @@ public final class MoveAdvisor {
                 .map(MoveAdvisor::ringOf)
                 .distinct()
                 .forEach(ring -> new RingBalancer(survey, ring, proposal).evenOut(space));
+        proposal.freeAtOnce(this::isCramped);
         return proposal;
+    }
+
+    /** Whether its ring, or a machine of one of its groups, has used up its spare room. */
+    private boolean isCramped(Storage storage) {
+        Set<Long> groups = crampedGroups.computeIfAbsent(
+                storage.placement(),
+                placement -> Stream.ofNullable(survey.seatings().get(placement))
+                        .flatMap(it -> it.groups().stream())
+                        .filter(seats -> seats.hosts().stream().anyMatch(it -> !it.hasRoomFor(0)))
+                        .map(Seating.Seats::group)
+                        .collect(Collectors.toSet()));
+        return spaceBefore.room(storage.placement()) == 0
+                || storage.runs().stream().anyMatch(it -> groups.contains(it.group()));
     }
 
     /**
@@ -94,7 +114,12 @@ public final class MoveAdvisor {
             String to = emptiest(peers).orElseThrow();
             double afterwards = (load(to) + table.bytes()) / capacity(to);
             if (load(from) / capacity(from) > Math.max(fair, afterwards) + BALANCED * fair) {
-                propose(table, to, table.primary().shards(), from + " is fuller than " + to);
+                propose(
+                        table,
+                        to,
+                        table.primary().shards(),
+                        from + " is fuller than " + to,
+                        MoveReason.misplaced(table.primary()));
             }
         }
     }
@@ -105,21 +130,45 @@ public final class MoveAdvisor {
         return List.copyOf(byRing.values());
     }
 
-    /** Leaves each shard at half of what it may have, so that the table is not split again next week. */
-    public PlanProposal splitHot() {
+    /** @param rate the most requests a second that a shard may have */
+    public PlanProposal splitHot(long rate) {
         for (Table table : largestFirst(any -> true)) {
             int shards = table.primary().shards();
-            double needed = Math.max(
-                    (double) table.bytes() / SHARD_BYTES, table.requestsPerSecond() / SHARD_REQUESTS_PER_SECOND);
-            if (needed > shards && placementOf(table).closed()) {
-                proposal.note(table.name() + " is left out: its placement is closed, so drain that first");
-            } else if (needed > shards && shards < MOST_SHARDS) {
-                int more = Integer.highestOneBit(((int) Math.min(MOST_SHARDS, Math.ceil(2 * needed))) * 2 - 1);
-                String why = "%d shards, each with %s and %.0f requests/s"
-                        .formatted(
-                                shards, HumanUnits.bytes(table.bytes() / shards), table.requestsPerSecond() / shards);
-                propose(table, table.primary().placement(), more, why);
+            ShardNeed need = ShardNeed.of(
+                    table.primary(), table.bytes(), table.requestsPerSecond(), table.keys(), (double) rate);
+            if (need.shards() > shards && placementOf(table).closed()) {
+                proposal.leaveOut(table, "its placement is closed, so drain that first");
+            } else if (need.shards() > shards) {
+                String why = "%d shards of %s each, the busiest with %.0f requests/s"
+                        .formatted(shards, HumanUnits.bytes(table.bytes() / shards), need.busiest());
+                propose(
+                        table,
+                        table.primary().placement(),
+                        need.shards(),
+                        why,
+                        new MoveReason(MoveReason.Kind.HOT, rate));
+            } else if (need.unsplittable() > 0) {
+                proposal.leaveOut(
+                        table,
+                        "one key or prefix, or a few, take %.0f requests/s, which more shards cannot spread. See: decant top keys %s"
+                                .formatted(need.unsplittable(), table.name()));
             }
+        }
+        return proposal;
+    }
+
+    /** Brings back the tables on cold placements that have over so many requests a second. */
+    public PlanProposal warm(long rate, Optional<String> to) {
+        Optional<String> named = to.map(this::requireOpen);
+        for (Table table : largestFirst(it -> placementOf(it).cold()
+                && it.requestsPerSecond() > rate
+                && !named.equals(Optional.of(it.primary().placement())))) {
+            proposeProfile(
+                    table,
+                    named,
+                    false,
+                    "%.0f requests/s".formatted(table.requestsPerSecond()),
+                    new MoveReason(MoveReason.Kind.USED, rate));
         }
         return proposal;
     }
@@ -129,16 +178,29 @@ public final class MoveAdvisor {
         Predicate<Table> archived =
                 table -> named.equals(Optional.of(table.primary().placement()))
                         || placementOf(table).cold();
+        if (!survey.silentSites().isEmpty()) {
+            proposal.note("no table counts as idle, as there is no word from the servers of "
+                    + String.join(", ", survey.silentSites()));
+        }
         for (Table table : largestFirst(archived.negate().and(it -> it.idle().compareTo(idle) >= 0))) {
-            List<String> targets =
-                    named.map(List::of).orElseGet(() -> open(it -> it.cold() && it.hasSitesOf(placementOf(table))));
-            if (targets.isEmpty() && !open(Placement::cold).isEmpty()) {
-                proposal.note(table.name() + " is left out: no cold placement is in the same sites");
-                continue;
-            }
-            proposeAny(table, targets, "idle for " + HumanUnits.roughly(table.idle()));
+            proposeProfile(
+                    table,
+                    named,
+                    true,
+                    "idle for " + HumanUnits.roughly(table.idle()),
+                    new MoveReason(MoveReason.Kind.IDLE, idle.toMillis()));
         }
         return proposal;
+    }
+
+    private void proposeProfile(Table table, Optional<String> named, boolean cold, String why, MoveReason reason) {
+        List<String> targets =
+                named.map(List::of).orElseGet(() -> open(it -> it.cold() == cold && it.hasSitesOf(placementOf(table))));
+        if (targets.isEmpty() && !open(it -> it.cold() == cold).isEmpty()) {
+            proposal.leaveOut(table, "no " + (cold ? "cold" : "hot") + " placement is in the same sites");
+        } else {
+            proposeAny(table, targets, why, reason);
+        }
     }
 
     /** To placements in the same sites, and of the same profile where there are any. */
@@ -153,43 +215,41 @@ public final class MoveAdvisor {
                 .map(List::of)
                 .orElseGet(() -> alike.isEmpty() ? open(it -> !it.equals(drained) && it.hasSitesOf(drained)) : alike);
         for (Table table : largestFirst(it -> placementOf(it).isCalled(name))) {
-            proposeAny(table, targets, "from " + name);
+            proposeAny(table, targets, "from " + name, MoveReason.misplaced(table.primary()));
         }
         return proposal;
     }
 
     private List<Table> largestFirst(Predicate<Table> wanted) {
         Map<Boolean, List<Table>> byLoss = survey.largestFirst().stream()
-                .filter(wanted)
+                .filter(wanted.and(scope::covers))
                 .collect(Collectors.groupingBy(
                         it -> survey.lost().contains(it.primary().placement())));
-        byLoss.getOrDefault(true, List.of())
-                .forEach(it -> proposal.note(it.name() + " is left out: all of its sites are retired"));
+        byLoss.getOrDefault(true, List.of()).forEach(it -> proposal.leaveOut(it, "all of its sites are retired"));
         return byLoss.getOrDefault(false, List.of());
     }
 
-    private void proposeAny(Table table, List<String> targets, String why) {
-        List<String> roomy =
-                targets.stream().filter(it -> space.room(it) >= table.bytes()).toList();
+    private void proposeAny(Table table, List<String> targets, String why, MoveReason reason) {
+        List<String> roomy = targets.stream()
+                .filter(it -> space.room(it) >= table.bytes() && !scope.down().contains(it))
+                .toList();
         String to = emptiest(roomy.isEmpty() ? targets : roomy)
                 .orElseThrow(() -> new RequestRefused(
                         RequestRefused.Kind.CONFLICT,
                         "no-destination",
                         "there is no placement to move to: add or name one"));
-        propose(table, to, table.primary().shards(), why);
+        propose(table, to, table.primary().shards(), why, reason);
     }
 
-    private void propose(Table table, String to, int shards, String why) {
-        Optional<String> objection =
-                table.movingTo().isPresent() ? Optional.of("it is moving already") : space.objection(to, table.bytes());
-        if (objection.isPresent()) {
-            proposal.note(table.name() + " is left out: " + objection.get());
-            return;
+    private void propose(Table table, String to, int shards, String why, MoveReason reason) {
+        Optional<String> objection = scope.objectionTo(table).or(() -> space.objection(to, table.bytes()));
+        objection.ifPresent(it -> proposal.leaveOut(table, it));
+        if (objection.isEmpty()
+                && proposal.add(new PlanProposal.Line(table, new Storage("", to, shards), why, reason))) {
+            space.promise(to, table.bytes());
+            count(table.primary().placement(), -table.bytes());
+            count(to, table.bytes());
         }
-        space.promise(to, table.bytes());
-        count(table.primary().placement(), -table.bytes());
-        count(to, table.bytes());
-        proposal.add(table, to, shards, why);
     }
 
     private Optional<String> emptiest(List<String> placements) {

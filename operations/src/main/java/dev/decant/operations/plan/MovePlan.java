@@ -35,12 +35,13 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
 
     // Parsed, a line or a word takes a hundred times the bytes of a short one, so the size of the text is no bound.
     private static final int MOST_LINES = 100_000;
-    private static final int MOST_WORDS = 10;
+    private static final int MOST_WORDS = 11;
 
     /**
      * One line. What is absent stays as it is.
      *
      * @param runs the group of each shard, or none to have them chosen
+     * @param because of a line that a plan has proposed
      */
     public record Move(
             int line,
@@ -51,7 +52,8 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
             boolean hold,
             int priority,
             List<Storage.Run> runs,
-            Optional<Duration> collect) {
+            Optional<Duration> collect,
+            Optional<MoveReason> because) {
         public Move(
                 int line,
                 TableRef table,
@@ -60,15 +62,19 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                 Duration retain,
                 boolean hold,
                 int priority) {
-            this(line, table, placement, shards, retain, hold, priority, List.of(), Optional.empty());
+            this(line, table, placement, shards, retain, hold, priority, List.of(), Optional.empty(), Optional.empty());
         }
 
         public Move withRuns(List<Storage.Run> chosen) {
-            return new Move(line, table, placement, shards, retain, hold, priority, chosen, collect);
+            return new Move(line, table, placement, shards, retain, hold, priority, chosen, collect, because);
         }
 
         public Move collecting(Duration age) {
-            return new Move(line, table, placement, shards, retain, hold, priority, runs, Optional.of(age));
+            return new Move(line, table, placement, shards, retain, hold, priority, runs, Optional.of(age), because);
+        }
+
+        public Move because(MoveReason reason) {
+            return new Move(line, table, placement, shards, retain, hold, priority, runs, collect, Optional.of(reason));
         }
 
         /** The same line, for this table alone and no later one of its name. */
@@ -82,10 +88,11 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                     hold,
                     priority,
                     runs,
-                    collect);
+                    collect,
+                    because);
         }
 
-        /** Only for a line that is bound, and without its runs and its age to collect. */
+        /** Only for a line that is bound, and without its runs, its age to collect and its reason. */
         public RecordCodec.Out write(RecordCodec.Out out) {
             return out.number(line)
                     .text(table.name())
@@ -120,7 +127,8 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                             runs.stream()
                                     .map(it -> " " + it.firstShard() + ":" + it.group())
                                     .collect(Collectors.joining()),
-                            collect.map(it -> " collect " + it.toMillis()).orElse(""));
+                            collect.map(it -> " collect " + it.toMillis()).orElse("")
+                                    + because.map(it -> " because " + it).orElse(""));
         }
     }
 
@@ -131,13 +139,21 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
         Parser parser = new Parser();
         // Some editors begin a file with a byte order mark, and plans may be joined.
         text.replace("\ufeff", "").lines().forEach(parser::take);
-        StringBuilder canonical = new StringBuilder();
-        parser.moves.forEach(move -> canonical.append(move.canonical()));
-        String digest = UUID.nameUUIDFromBytes(canonical.toString().getBytes(UTF_8))
-                .toString()
-                .replace("-", "");
+        String digest = digestOf(parser.moves);
         return new MovePlan(
                 parser.name.orElse("plan-" + digest.substring(0, 12)), digest, parser.moves, parser.problems);
+    }
+
+    public static MovePlan of(String name, List<Move> moves) {
+        return new MovePlan(name, digestOf(moves), moves, List.of());
+    }
+
+    private static String digestOf(List<Move> moves) {
+        StringBuilder canonical = new StringBuilder();
+        moves.forEach(move -> canonical.append(move.canonical()));
+        return UUID.nameUUIDFromBytes(canonical.toString().getBytes(UTF_8))
+                .toString()
+                .replace("-", "");
     }
 
     private static final class Parser {
@@ -186,12 +202,12 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
             require(table.matches(NAME), "a line begins with a table's name, which matches " + NAME);
             Map<String, String> terms = new HashMap<>();
             Set<String> known = new HashSet<>(
-                    List.of("placement", "shards", "retain", "hold", "priority", "id", "groups", "collect"));
+                    List.of("placement", "shards", "retain", "hold", "priority", "id", "groups", "collect", "because"));
             for (String word : words) {
                 String[] parts = word.split("=", 2);
                 require(
                         parts.length == 2 && known.remove(parts[0]),
-                        "after the table write placement=, shards=, groups=, collect=, retain=, hold=, priority= or id=, each at most once");
+                        "after the table write placement=, shards=, groups=, collect=, retain=, hold=, priority=, because= or id=, each at most once");
                 terms.put(parts[0], parts[1]);
             }
             require(
@@ -223,7 +239,8 @@ public record MovePlan(String name, String digest, List<Move> moves, List<Proble
                     hold.equals("true"),
                     Integer.parseInt(priority),
                     List.copyOf(runs),
-                    Optional.ofNullable(terms.get("collect")).map(Durations::parse));
+                    Optional.ofNullable(terms.get("collect")).map(Durations::parse),
+                    Optional.ofNullable(terms.get("because")).map(MoveReason::parse));
         }
 
         /** Gives the number of shards. */

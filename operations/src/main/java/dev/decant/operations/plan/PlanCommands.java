@@ -4,6 +4,8 @@ import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.PlacementRegistry;
 import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.protocol.RequestRefused;
+import dev.decant.protocol.level.ClusterLevel;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,6 +27,7 @@ import java.util.function.Supplier;
  */
 public record PlanCommands(
         ProtocolLoop loop,
+        ClusterLevel level,
         TableSurveyor surveyor,
         PlacementRegistry placements,
         BackgroundControl background,
@@ -32,25 +35,31 @@ public record PlanCommands(
     private static final DateTimeFormatter STAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss").withZone(ZoneOffset.UTC);
 
-    /** @param plan the text of a plan file */
-    public record Proposed(String plan, int moves, long bytes, long seconds) {}
+    /**
+     * @param plan the text of a plan file
+     * @param savedBytes see {@link PlanProposal#savedBytes}
+     */
+    public record Proposed(String plan, int moves, long bytes, long seconds, long savedBytes) {}
 
     public CompletableFuture<Proposed> propose(String kind, Function<MoveAdvisor, PlanProposal> advice) {
-        return propose(kind, advice, work -> CompletableFuture.completedFuture(work.get()));
+        return propose(kind, PlanScope.ALL, advice, work -> CompletableFuture.completedFuture(work.get()));
     }
 
     /** @param aside runs the advice, which takes seconds on a large ring, and ends on the loop */
     public CompletableFuture<Proposed> propose(
             String kind,
+            PlanScope scope,
             Function<MoveAdvisor, PlanProposal> advice,
             Function<Supplier<PlanProposal>, CompletableFuture<PlanProposal>> aside) {
         return surveyor.fresh()
-                .thenCompose(survey -> aside.apply(() -> advice.apply(new MoveAdvisor(survey))))
+                .thenCompose(survey -> aside.apply(() -> advice.apply(new MoveAdvisor(survey, scope))))
                 .thenCompose(proposal -> seconds(proposal.moves(), proposal.bytes())
                         .thenApply(seconds -> {
                             String name = kind + "-" + STAMP.format(Instant.ofEpochMilli(loop.wallMicros() / 1000));
-                            String text = proposal.toText(name, Duration.ofSeconds(seconds));
-                            return new Proposed(text, proposal.moves(), proposal.bytes(), seconds);
+                            String text = proposal.toText(
+                                    name, Duration.ofSeconds(seconds), level.hasReached(FormatLevel.V5));
+                            return new Proposed(
+                                    text, proposal.moves(), proposal.bytes(), seconds, proposal.savedBytes());
                         }));
     }
 

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class RateBoard {
     /** So many by requests, and so many by bytes. */
-    private static final int BUSIEST = 32;
+    static final int BUSIEST = 32;
 
     private static final Duration KEPT = Duration.ofMinutes(1);
 
@@ -60,6 +60,10 @@ public final class RateBoard {
         this.sinceNanos = ports.loop().nanos();
     }
 
+    static RateBoard ofTables(Ports ports, Limits limits, String server) {
+        return new RateBoard(ports, limits, "table-rates", server);
+    }
+
     /** Only for a name that exists, which is what bounds the counters. */
     public void count(String name, long requests, long bytes, long refused) {
         Counter counter = counters.computeIfAbsent(name, first -> new Counter());
@@ -68,12 +72,8 @@ public final class RateBoard {
         counter.refused += refused;
     }
 
-    /** Those counted since the last publication. */
-    Set<String> names() {
-        return counters.keySet();
-    }
-
-    CompletableFuture<Void> publish() {
+    /** @param wanted the names to publish beside the busiest */
+    CompletableFuture<Void> publish(Set<String> wanted) {
         List<Counted> counted = new ArrayList<>();
         counters.forEach((name, it) -> counted.add(new Counted(name, it.requests, it.bytes, it.refused)));
         long millis = Math.max(1, (ports.loop().nanos() - sinceNanos) / 1_000_000);
@@ -83,8 +83,11 @@ public final class RateBoard {
             return Async.done();
         }
         showsAny = !counted.isEmpty();
-        List<Counted> busiest = Stream.concat(
-                        busiest(counted, it -> it.requests() + it.refused()), busiest(counted, Counted::bytes))
+        List<Counted> busiest = Stream.of(
+                        busiest(counted, it -> it.requests() + it.refused()),
+                        busiest(counted, Counted::bytes),
+                        counted.stream().filter(it -> wanted.contains(it.name())))
+                .flatMap(some -> some)
                 .distinct()
                 .toList();
         return ports.metadata()

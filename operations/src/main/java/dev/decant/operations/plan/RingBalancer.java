@@ -107,7 +107,7 @@ final class RingBalancer {
                 .toList();
         List<TableSurvey.Table> movable = here.stream()
                 .filter(it -> it.bytes() > 0
-                        && it.movingTo().isEmpty()
+                        && proposal.mayMove(it)
                         && open.contains(whereIs(it).placement()))
                 .toList();
         shareOut();

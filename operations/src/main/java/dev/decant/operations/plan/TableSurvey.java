@@ -18,6 +18,7 @@ import java.util.Optional;
  * @param storages how many copies each placement holds: primaries, targets, and those kept for a rollback
  * @param seatings by placement, for those whose machines can differ
  * @param lost the placements whose sites are all retired
+ * @param silentSites those whose servers are not heard from, and may be using any table
  */
 public record TableSurvey(
         List<Table> tables,
@@ -25,16 +26,42 @@ public record TableSurvey(
         Map<String, Disk> disks,
         Map<String, Integer> storages,
         Map<String, Seating> seatings,
-        List<String> lost) {
+        List<String> lost,
+        List<String> silentSites) {
+    public TableSurvey(
+            List<Table> tables,
+            List<Placement> placements,
+            Map<String, Disk> disks,
+            Map<String, Integer> storages,
+            Map<String, Seating> seatings,
+            List<String> lost) {
+        this(tables, placements, disks, storages, seatings, lost, List.of());
+    }
 
-    /** @param movingTo the target of its move, if it has one that is not yet promoted */
+    /**
+     * @param movingTo the target of its move, if it has one that is not yet promoted
+     * @param sinceMove the time since its last move or cancel was ordered, if it has had one
+     */
     public record Table(
             TableRef ref,
             Storage primary,
             Optional<Storage> movingTo,
             long bytes,
             double requestsPerSecond,
-            Duration idle) {
+            Duration idle,
+            Optional<Duration> sinceMove,
+            boolean isPinned,
+            KeyLoads keys) {
+        public Table(
+                TableRef ref,
+                Storage primary,
+                Optional<Storage> movingTo,
+                long bytes,
+                double requestsPerSecond,
+                Duration idle) {
+            this(ref, primary, movingTo, bytes, requestsPerSecond, idle, Optional.empty(), false, KeyLoads.NONE);
+        }
+
         public String name() {
             return ref.name();
         }

@@ -9,6 +9,7 @@ import dev.decant.mover.config.Placement;
 import dev.decant.mover.config.Settings;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Catalog;
+import dev.decant.protocol.catalog.OrderRank;
 import dev.decant.protocol.catalog.OrderState;
 import dev.decant.protocol.catalog.Step;
 import dev.decant.protocol.catalog.TableFacts;
@@ -23,13 +24,13 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.MetadataReads;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -49,7 +50,11 @@ public final class TableSurveyor {
     /** What a survey has found so far. */
     private record Findings(List<Unmeasured> tables, Map<String, Integer> storages) {}
 
-    private record Unmeasured(TableRef ref, Storage primary, Optional<Storage> movingTo, long orderedMicros) {}
+    /** @param latest its last order that operators see, with when that was given */
+    private record Unmeasured(
+            TableRef ref, Storage primary, Optional<Storage> movingTo, OrderRank latest, long orderedMicros) {}
+
+    private record Readings(UsageReader.Traffic traffic, Map<String, Long> lastUses, Set<TableRef> pinned) {}
 
     /** An estimate of one copy's size, and the requests of all sites as {@link TableUsage} counts them. */
     public record TableLoad(long bytes, double requestsPerSecond) {}
@@ -58,11 +63,13 @@ public final class TableSurveyor {
     private final Settings settings;
     private final Catalog catalog;
     private final StorageSizer sizer;
-    private final TableUsage usage;
+    private final UsageReader usage;
+    private final Pins pins;
     private @Nullable CompletableFuture<TableSurvey> latest;
     private long goodUntil;
 
-    public TableSurveyor(Ports ports, Settings settings, StorageSizer sizer, TableUsage usage) {
+    public TableSurveyor(Ports ports, Settings settings, StorageSizer sizer, UsageReader usage) {
+        this.pins = new Pins(ports, settings.limits());
         this.ports = ports;
         this.settings = settings;
         this.catalog = new Catalog(ports, settings.limits(), settings.limits()::batchedCalls);
@@ -118,7 +125,7 @@ public final class TableSurveyor {
                 .thenCompose(facts -> sizer.size(facts.current()
                         .flatMap(TableIncarnation::primary)
                         .orElseThrow(() -> RequestRefused.noTable(table))))
-                .thenCombine(usage.rates(), (bytes, rates) -> new TableLoad(bytes, rates.getOrDefault(table, 0.0)));
+                .thenCombine(usage.traffic(), (bytes, traffic) -> new TableLoad(bytes, traffic.rateOf(table)));
     }
 
     /** The open orders come first, as a table's summary is written before its order leaves those. */
@@ -152,7 +159,9 @@ public final class TableSurveyor {
             CompletableFuture<Map<String, MetadataRow>> summaries, List<String> further) {
         CompletableFuture<Map<String, Capacity.Disk>> disks = sizer.disks();
         CompletableFuture<Map<String, Seating>> seatings = seatings();
-        CompletableFuture<TableUsage.Readings> used = usage.read();
+        CompletableFuture<Readings> used = usage.traffic()
+                .thenCompose(traffic -> usage.lastUses()
+                        .thenCombine(pins.all(), (uses, pinned) -> new Readings(traffic, uses, pinned)));
         Findings found = new Findings(new ArrayList<>(), new HashMap<>());
         return all(CatalogIndexes.DIRECTORY)
                 .thenCompose(listed -> summaries.thenCompose(atRest -> find(
@@ -167,7 +176,13 @@ public final class TableSurveyor {
                 .thenCompose(tables -> seatings.thenCombine(
                         disks,
                         (seated, known) -> new TableSurvey(
-                                tables, settings.placements().all(), known, found.storages, seated, lostPlacements())));
+                                tables,
+                                settings.placements().all(),
+                                known,
+                                found.storages,
+                                seated,
+                                lostPlacements(),
+                                used.join().traffic().silentSites())));
     }
 
     private List<String> lostPlacements() {
@@ -213,7 +228,11 @@ public final class TableSurveyor {
         Storage only = summary.only().orElseThrow();
         found.storages.merge(only.placement(), 1, Integer::sum);
         found.tables.add(new Unmeasured(
-                TableRef.of(name, summary.rank().incarnation()), only, Optional.empty(), summary.orderedMicros()));
+                TableRef.of(name, summary.rank().incarnation()),
+                only,
+                Optional.empty(),
+                summary.rank(),
+                summary.orderedMicros()));
     }
 
     private void add(Findings found, TableFacts facts) {
@@ -233,28 +252,31 @@ public final class TableSurveyor {
                 top.reached(Step.PROMOTED)
                         ? Optional.empty()
                         : Optional.of(top.order().target().orElse(primary)),
-                incarnation
-                        .orders()
-                        .get(incarnation.orders().size() - 1)
-                        .order()
-                        .origin()
-                        .micros()));
+                top.rank(),
+                incarnation.latestMove(settings.sites()).order().origin().micros()));
     }
 
-    /** A table with no use on record has been idle since its oldest known order. */
-    private List<TableSurvey.Table> measured(List<Unmeasured> tables, long[] bytes, TableUsage.Readings readings) {
+    /** A use from before a table's creation was of an earlier one of its name. One with no use on record has been idle since its last order. */
+    private List<TableSurvey.Table> measured(List<Unmeasured> tables, long[] bytes, Readings readings) {
         long now = usage.micros();
         return IntStream.range(0, bytes.length)
                 .mapToObj(i -> {
                     Unmeasured it = tables.get(i);
-                    long idle = now - readings.lastUsedMicros().getOrDefault(it.ref.name(), it.orderedMicros);
+                    boolean hasMoved = it.latest.number() > 1;
+                    long used = Math.max(
+                            readings.lastUses.getOrDefault(it.ref.name(), it.orderedMicros),
+                            hasMoved ? 0 : it.orderedMicros);
                     return new TableSurvey.Table(
                             it.ref,
                             it.primary,
                             it.movingTo,
                             bytes[i],
-                            readings.requestsPerSecond().getOrDefault(it.ref.name(), 0.0),
-                            Duration.of(Math.max(0, idle), ChronoUnit.MICROS));
+                            readings.traffic.rateOf(it.ref.name()),
+                            readings.traffic.idleSince(used),
+                            Optional.of(Duration.ofMillis(Math.max(0, now - it.orderedMicros) / 1000))
+                                    .filter(any -> hasMoved),
+                            readings.pinned.contains(it.ref),
+                            readings.traffic.keysOf(it.ref.name()));
                 })
                 .toList();
     }

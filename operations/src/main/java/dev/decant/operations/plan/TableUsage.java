@@ -1,58 +1,113 @@
 package dev.decant.operations.plan;
 
-import dev.decant.mover.config.Limits;
-import dev.decant.protocol.port.MetadataPartition;
+import static java.util.Objects.requireNonNull;
+
+import dev.decant.mover.config.Placement;
+import dev.decant.mover.config.Settings;
+import dev.decant.protocol.documents.RequestListener;
 import dev.decant.protocol.port.MetadataRow;
 import dev.decant.protocol.port.Ports;
-import dev.decant.protocol.support.Async;
-import dev.decant.protocol.support.MetadataReads;
+import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.PeriodicTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /**
- * Which tables clients use, and with which tokens. A request costs one counter. Each period a server publishes its
- * busiest tables and a few times of last use, so what it writes does not grow with the number of tables.
+ * Counts which tables one server's clients use, and with which tokens. A request costs a counter and a look at the clock. What the server
+ * publishes each period does not grow with the number of tables. {@link UsageReader} sums it up.
  */
-public final class TableUsage {
-    private static final MetadataPartition LAST_USED = MetadataPartition.everywhere("last-used");
-    private static final int LAST_USES = 64;
-    private static final byte[] NOTHING = {};
+public final class TableUsage implements RequestListener {
+    /** Of all tables together, in one report. */
+    private static final int SAMPLES = 512;
 
-    /** What all servers have published. A table that is among no server's busiest has no rate. */
-    record Readings(Map<String, Double> requestsPerSecond, Map<String, Long> lastUsedMicros) {}
+    private static final int SAMPLES_OF_ONE = 256;
+
+    /** One table in one period. */
+    private static final class Use {
+        final Storage primary;
+        long requests;
+        long lastNanos;
+        long keyed;
+        long[] hashes = {};
+
+        Use(Storage primary) {
+            this.primary = primary;
+        }
+
+        /** A reservoir, in which each request is as likely to stay as any other. */
+        void sample(long hash, SplittableRandom random) {
+            long slot = keyed < SAMPLES_OF_ONE ? keyed : random.nextLong(keyed + 1);
+            keyed++;
+            if (slot < SAMPLES_OF_ONE) {
+                if (slot == hashes.length) {
+                    hashes = Arrays.copyOf(hashes, Math.max(4, 2 * hashes.length));
+                }
+                hashes[(int) slot] = hash;
+            }
+        }
+    }
 
     private final Ports ports;
-    private final Limits limits;
+    private final Settings settings;
+    private final String server;
     private final LongSupplier clock;
+    private final Supplier<Duration> period;
     private final RateBoard tables;
     private final RateBoard tokens;
+    private final LastUses lastUses;
     private final PeriodicTask publishing;
 
-    /** The table that has waited longest comes first. */
-    private final Map<String, Long> unpublished = new LinkedHashMap<>();
+    /** Its own, so that counting draws nothing from the loop's. */
+    private final SplittableRandom random;
+
+    private Map<String, Use> uses = new HashMap<>();
+    private long sinceNanos;
 
     /** @param clock the site's time in microseconds, which no single wrong clock moves */
-    public TableUsage(Ports ports, Limits limits, String server, LongSupplier clock) {
-        this.clock = clock;
+    public TableUsage(Ports ports, Settings settings, LongSupplier clock, Supplier<Duration> period) {
         this.ports = ports;
-        this.limits = limits;
-        this.tables = new RateBoard(ports, limits, "table-rates", server);
-        this.tokens = new RateBoard(ports, limits, "token-rates", server);
-        this.publishing = new PeriodicTask(ports, limits::usagePeriod, this::publish);
+        this.settings = settings;
+        this.server = settings.site() + "/" + settings.name();
+        this.clock = clock;
+        this.period = period;
+        this.tables = RateBoard.ofTables(ports, settings.limits(), server);
+        this.tokens = new RateBoard(ports, settings.limits(), "token-rates", server);
+        this.lastUses = new LastUses(ports, clock);
+        this.publishing = new PeriodicTask(ports, period, this::publish);
+        this.random = new SplittableRandom(server.hashCode());
+        this.sinceNanos = ports.loop().nanos();
     }
 
     public PeriodicTask routine() {
         return publishing;
     }
 
-    /** Only for a table that exists, which is what bounds the counters. */
-    public void count(String table) {
-        tables.count(table, 1, 0, 0);
+    @Override
+    public void used(String table, Storage primary, long hash) {
+        Use use = uses.get(table);
+        if (use == null) {
+            use = new Use(primary);
+            uses.put(table, use);
+            lastUses.noteFirst(table);
+        }
+        use.requests++;
+        use.lastNanos = ports.loop().nanos();
+        if (hash != NO_HASH) {
+            use.sample(hash, random);
+        }
     }
 
     public RateBoard tables() {
@@ -63,59 +118,67 @@ public final class TableUsage {
         return tokens;
     }
 
-    long micros() {
-        return clock.getAsLong();
-    }
-
     private CompletableFuture<Void> publish() {
-        long now = micros();
-        tables.names().forEach(table -> unpublished.put(table, now));
-        return CompletableFuture.allOf(tables.publish(), tokens.publish(), publishLastUses());
-    }
-
-    private CompletableFuture<Void> publishLastUses() {
-        List<MetadataRow> lines = unpublished.entrySet().stream()
-                .limit(LAST_USES)
-                .map(use -> new MetadataRow(use.getKey(), use.getValue(), NOTHING))
-                .toList();
-        long cycleMicros = limits.usagePeriod().toNanos() / 1000 * (unpublished.size() / LAST_USES);
-        return Async.map(
-                        lines,
-                        line -> isNews(line, cycleMicros).thenApply(is -> is ? List.of(line) : List.<MetadataRow>of()))
-                .thenApply(each -> each.stream().flatMap(List::stream).toList())
-                .thenCompose(
-                        news -> news.isEmpty() ? Async.done() : ports.metadata().write(LAST_USED, news))
-                .thenRun(() -> lines.forEach(it -> unpublished.remove(it.key())));
-    }
-
-    /**
-     * A write goes to every site, and hundreds of servers use the same tables.
-     *
-     * @param cycleMicros how long this server takes to get through all that it has to publish, by which its times are late anyway
-     */
-    private CompletableFuture<Boolean> isNews(MetadataRow use, long cycleMicros) {
-        return cycleMicros == 0
-                ? CompletableFuture.completedFuture(true)
-                : MetadataReads.line(ports, LAST_USED, use.key())
-                        .thenApply(stored -> stored.filter(it -> it.stamp() > use.stamp() - cycleMicros)
-                                .isEmpty());
-    }
-
-    CompletableFuture<Readings> read() {
-        return rates().thenCompose(rates -> MetadataReads.all(
-                        ports, LAST_USED, TableSurveyor.PAGES_A_READ * limits.partitionPageLines())
-                .thenApply(uses -> {
-                    Readings readings = new Readings(rates, new HashMap<>());
-                    uses.forEach(use -> readings.lastUsedMicros().put(use.key(), use.stamp()));
-                    return readings;
-                }));
-    }
-
-    CompletableFuture<Map<String, Double>> rates() {
-        return tables.read().thenApply(all -> {
-            Map<String, Double> requests = new HashMap<>();
-            all.forEach((table, rates) -> requests.put(table, rates.requests()));
-            return requests;
+        Map<String, Use> ended = uses;
+        long now = clock.getAsLong();
+        long nanos = ports.loop().nanos();
+        long began = now - (nanos - sinceNanos) / 1000;
+        double seconds = Math.max(1e-3, (nanos - sinceNanos) / 1e9);
+        uses = new HashMap<>();
+        sinceNanos = nanos;
+        ended.forEach((table, use) -> {
+            tables.count(table, use.requests, 0, 0);
+            lastUses.note(table, began, now - (nanos - use.lastNanos) / 1000);
         });
+        // A table that needs splitting or warming may be far from the busiest.
+        Set<String> cold = settings.placements().all().stream()
+                .filter(Placement::cold)
+                .map(Placement::name)
+                .collect(Collectors.toSet());
+        Set<String> watched = new TreeSet<>(busiest(ended, it -> (double) it.requests / it.primary.shards()));
+        watched.addAll(busiest(ended, it -> (double) it.requests));
+        List<UsageReport.Sampled> samples = samplesOf(watched, ended, seconds);
+        watched.addAll(busiest(ended, it -> cold.contains(it.primary.placement()) ? (double) it.requests : 0));
+        return CompletableFuture.allOf(
+                tables.publish(watched),
+                tokens.publish(Set.of()),
+                lastUses.publish(now, period.get())
+                        .thenCompose(upTo -> ports.metadata()
+                                .write(
+                                        UsageReport.PARTITION.keptFor(period.get()
+                                                .multipliedBy(3)
+                                                .plus(settings.limits().placementPoll())),
+                                        List.of(new MetadataRow(
+                                                server,
+                                                now,
+                                                new UsageReport(Math.max(0, now - upTo), samples).toBytes())))));
+    }
+
+    private static List<String> busiest(Map<String, Use> all, ToDoubleFunction<Use> by) {
+        return all.entrySet().stream()
+                .filter(it -> by.applyAsDouble(it.getValue()) > 0)
+                .sorted(Comparator.comparingDouble(it -> -by.applyAsDouble(it.getValue())))
+                .limit(RateBoard.BUSIEST)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** The busier a table is, the more of the samples it gets. */
+    private List<UsageReport.Sampled> samplesOf(Set<String> some, Map<String, Use> all, double seconds) {
+        long total =
+                some.stream().mapToLong(it -> requireNonNull(all.get(it)).keyed).sum();
+        List<UsageReport.Sampled> sampled = new ArrayList<>();
+        for (String table : some) {
+            Use use = requireNonNull(all.get(table));
+            List<Long> hashes = Arrays.stream(use.hashes)
+                    .limit(use.keyed)
+                    .mapToObj(it -> it >>> KeyLoads.DROPPED_BITS)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            while (hashes.size() > 1 + SAMPLES * use.keyed / Math.max(1, total)) {
+                hashes.remove(random.nextInt(hashes.size()));
+            }
+            sampled.add(new UsageReport.Sampled(table, use.keyed / seconds, hashes));
+        }
+        return sampled;
     }
 }

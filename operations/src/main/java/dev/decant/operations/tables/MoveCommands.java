@@ -4,6 +4,7 @@ import dev.decant.mover.capacity.StorageSizer;
 import dev.decant.mover.catalog.CatalogAccess;
 import dev.decant.mover.catalog.CatalogIndexes;
 import dev.decant.mover.config.Settings;
+import dev.decant.operations.plan.Policy;
 import dev.decant.protocol.RequestRefused;
 import dev.decant.protocol.catalog.Fact;
 import dev.decant.protocol.catalog.Order;
@@ -361,7 +362,8 @@ public final class MoveCommands {
         String placement = commandQueue.resolve(request.placement().orElse(primary.placement()));
         int shards = request.shards().orElse(primary.shards());
         TableCommandQueue.checkShards(shards);
-        if (!incarnation.top().reached(Step.PROMOTED) && !overtakes(request.terms(), incarnation.top())) {
+        if (!incarnation.top().reached(Step.PROMOTED)
+                && (Policy.authorOf(origin).isPresent() || !overtakes(request.terms(), incarnation.top()))) {
             throw notPromoted(incarnation.top());
         }
         if (request.terms().collect().isEmpty()

@@ -14,6 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MoveAdvisorTest {
@@ -102,7 +106,7 @@ class MoveAdvisorTest {
         table("busy", "hot", 1, 1000, 3000, 0);
         table("fine", "hot", 16, GB, 3000, 0);
 
-        assertThat(moves(advisor().splitHot())).containsExactly("large 32", "busy 16");
+        assertThat(moves(advisor().splitHot(500))).containsExactly("large 32", "busy 16");
     }
 
     @Test
@@ -149,7 +153,7 @@ class MoveAdvisorTest {
     }
 
     private MoveAdvisor advisor() {
-        return new MoveAdvisor(new TableSurvey(tables, placements, disks, Map.of(), Map.of(), List.of()));
+        return new MoveAdvisor(survey());
     }
 
     /** Through the file, as an operator would get them. */
@@ -161,5 +165,85 @@ class MoveAdvisorTest {
                 .map(move -> move.table().name() + " "
                         + move.placement().orElseGet(() -> "" + move.shards().orElseThrow()))
                 .toList();
+    }
+
+    @Test
+    void aBusyPrefixIsNamedAndTheShardsAroundItAreSplit() {
+        placement("hot", 1000 * GB);
+        sampled("one-prefix", 16, 2000, n -> 7);
+        sampled("one-shard", 16, 2000, n -> n << 28);
+        sampled("spread", 16, 6000, n -> new Random(n * 7919).nextLong() >>> 24);
+
+        PlanProposal proposal = advisor().splitHot(500);
+
+        assertThat(moves(proposal)).containsExactly("one-shard 128");
+        assertThat(proposal.leftOut())
+                .singleElement()
+                .satisfies(it -> assertThat(it.table() + ": " + it.why()).startsWith("one-prefix: one key or prefix"));
+    }
+
+    @Test
+    void aScopeKeepsAPlanToItsPrefixAndItsBytes() {
+        placement("hot", 1000 * GB);
+        placement("cold", 1000 * GB);
+        table("a:large", "hot", 1, 20 * GB, 0, 40);
+        table("a:middle", "hot", 1, 10 * GB, 0, 40);
+        table("a:small", "hot", 1, GB, 0, 40);
+        table("b", "hot", 1, GB, 0, 40);
+        disks.put("hot", new Disk(64 * GB, 1000 * GB, 3));
+        PlanScope scope = new PlanScope("a:", 25 * GB, Duration.ZERO, Optional.empty(), Set.of(), Set.of());
+
+        PlanProposal proposal = new MoveAdvisor(survey(), scope).archive(Duration.ofDays(30), Optional.empty());
+
+        assertThat(moves(proposal)).containsExactly("a:large cold", "a:small cold");
+        assertThat(proposal.leftOut()).extracting(PlanProposal.LeftOut::table).containsExactly("a:middle");
+        assertThat(proposal.toText("b", Duration.ZERO)).contains("this saves about 13.7 GB of disk in each site");
+    }
+
+    @Test
+    void warmsWhatIsColdAndBusy() {
+        placement("hot", 1000 * GB);
+        placement("cold", 1000 * GB);
+        table("busy", "cold", 1, GB, 11, 0);
+        table("quiet", "cold", 1, GB, 10, 0);
+        table("there", "hot", 1, GB, 100, 0);
+
+        assertThat(moves(advisor().warm(10, Optional.empty()))).containsExactly("busy hot");
+    }
+
+    @Test
+    void aRebalanceRetainsNothingOnARingThatIsFull() {
+        placement("hot", 1000 * GB);
+        placement("hot-new", 1000 * GB);
+        List.of("a", "b", "c", "d").forEach(name -> table(name, "hot", 64, 10 * GB, 0, 0));
+        assertThat(advisor().rebalance().toText("b", Duration.ZERO))
+                .contains("hot-new")
+                .doesNotContain("retain");
+
+        disks.put("hot", new Disk(120 * GB, 5 * GB, 3));
+
+        assertThat(MovePlan.parse(advisor().rebalance().toText("b", Duration.ZERO))
+                        .moves())
+                .isNotEmpty()
+                .allMatch(it -> it.retain().isZero());
+    }
+
+    private void sampled(String name, int shards, double rate, LongUnaryOperator sample) {
+        KeyLoads keys = new KeyLoads();
+        LongStream.range(0, 256).forEach(n -> keys.add(sample.applyAsLong(n), rate / 256));
+        tables.add(new TableSurvey.Table(
+                TableRef.of(name, 1),
+                new Storage(name, "hot", shards),
+                Optional.empty(),
+                1000,
+                rate,
+                Duration.ZERO,
+                Optional.empty(),
+                false,
+                keys));
+    }
+
+    private TableSurvey survey() {
+        return new TableSurvey(tables, placements, disks, Map.of(), Map.of(), List.of());
     }
 }

@@ -25,15 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class LeaseGuard {
     private final ServerLease lease;
     private final ViewCache cache;
-    private final RequestListener listener;
+
     private final ProtocolLimits limits;
     private final EventListener events;
 
-    LeaseGuard(
-            ServerLease lease, ViewCache cache, RequestListener listener, ProtocolLimits limits, EventListener events) {
+    LeaseGuard(ServerLease lease, ViewCache cache, ProtocolLimits limits, EventListener events) {
         this.lease = lease;
         this.cache = cache;
-        this.listener = listener;
+
         this.limits = limits;
         this.events = events;
     }
@@ -109,7 +108,7 @@ final class LeaseGuard {
             } else if (failure != null) {
                 answer.completeExceptionally(Async.cause(failure));
             } else {
-                listener.used(table.name());
+
                 answer.complete(result);
             }
         }

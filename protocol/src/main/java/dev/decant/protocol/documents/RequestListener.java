@@ -1,7 +1,11 @@
 package dev.decant.protocol.documents;
 
-/** Hears of clients' requests, for whoever counts them. */
+import dev.decant.protocol.row.Storage;
+
+/** Hears of each read, write and page that a client asks of a table which exists, for whoever counts them. */
 public interface RequestListener {
-    /** Calls to the table's storages have succeeded. */
-    void used(String table);
+    /** For a page of a scan, which has no one key. */
+    long NO_HASH = -1;
+
+    void used(String table, Storage primary, long hash);
 }

@@ -3,6 +3,7 @@ package dev.decant.protocol.documents;
 import dev.decant.protocol.catalog.TableFacts;
 import dev.decant.protocol.catalog.TableRef;
 import dev.decant.protocol.catalog.TableView;
+import dev.decant.protocol.row.Key;
 import dev.decant.protocol.row.Version;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,9 @@ public interface TableViews {
     default CompletableFuture<Optional<RuntimeException>> objectionTo(TableView view) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
+
+    /** A client has asked for a round on this key, which has its hash. */
+    default void used(TableRef table, TableView view, Key key) {}
 
     /** A new turn, with the mark of the losses that this process knows of. */
     default Version marked(Version turn) {

@@ -12,6 +12,7 @@ import java.util.Set;
  * @param isAnySiteHeld whether an operator holds some site's background work
  * @param isBatchCancelled whether operators have cancelled the order's batch
  * @param isLeftBehind whether its batch has ended, and yet it is not promoted, or has the batch's pause on it
+ * @param isOutsideWindow whether it is a policy's, whose window is closed
  * @param waitingCollection one above that order, which the facts leave out until the table has no other copy
  */
 public record Circumstances(
@@ -20,4 +21,5 @@ public record Circumstances(
         boolean isAnySiteHeld,
         boolean isBatchCancelled,
         boolean isLeftBehind,
+        boolean isOutsideWindow,
         Optional<OrderState> waitingCollection) {}

@@ -51,6 +51,9 @@ public sealed interface NextAction {
     /** A move that entered MIRRORING would make work for a site that is held: wait, and say so. */
     record SitOutHold(NextAction due) implements Before {}
 
+    /** The order is a policy's, whose window is closed: wait, and say so. */
+    record SitOutWindow(NextAction due) implements Before {}
+
     /** The order's batch is cancelled, and has yet to cancel it: wait, and say so. */
     record SitOutCancel(NextAction due) implements Before {}
 

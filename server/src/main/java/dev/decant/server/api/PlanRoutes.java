@@ -1,24 +1,35 @@
 package dev.decant.server.api;
 
-import dev.decant.operations.plan.MoveAdvisor;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.decant.operations.plan.PlanCommands;
-import dev.decant.operations.plan.PlanProposal;
+import dev.decant.operations.plan.PlanGoal;
+import dev.decant.operations.plan.PlanScope;
 import dev.decant.server.access.Role;
 import dev.decant.server.http.ApiCall;
-import dev.decant.server.http.Problem;
 import dev.decant.server.http.Reply;
 import dev.decant.server.http.Route;
 import dev.decant.server.http.RouteGroup;
 import dev.decant.server.http.Routes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Showing what plans go by, and proposing them. */
 public record PlanRoutes(PlanCommands plans) implements RouteGroup {
 
-    record Goal(String kind, String placement, String to, Duration idle) {}
+    record Goal(
+            String kind,
+            String placement,
+            String to,
+            Duration idle,
+            Long rate,
+            String tablePrefix,
+            Long maxBytes,
+            Duration cooldown,
+            Duration retain) {}
 
     @Override
     public void addTo(Routes routes) {
@@ -32,32 +43,28 @@ public record PlanRoutes(PlanCommands plans) implements RouteGroup {
 
     private CompletableFuture<Reply> propose(ApiCall call) {
         Goal goal = call.body(Goal.class);
+        PlanGoal wanted = new PlanGoal(
+                        PlanGoal.Kind.named(goal.kind(), List.of(PlanGoal.Kind.values())),
+                        requireNonNullElse(goal.tablePrefix(), ""),
+                        Optional.ofNullable(goal.placement()),
+                        Optional.ofNullable(goal.to()),
+                        Optional.ofNullable(goal.idle()),
+                        Optional.ofNullable(goal.rate()))
+                .checked();
+        PlanScope scope = new PlanScope(
+                wanted.tablePrefix(),
+                requireNonNullElse(goal.maxBytes(), Long.MAX_VALUE),
+                requireNonNullElse(goal.cooldown(), Duration.ZERO),
+                Optional.ofNullable(goal.retain()),
+                Set.of(),
+                Set.of());
+        PlanGoal.require(scope.maxBytes() >= 0, "maxBytes", "must not be negative");
         return plans.propose(
                         goal.kind(),
-                        advice(goal),
+                        scope,
+                        wanted::propose,
                         work -> CompletableFuture.supplyAsync(work)
                                 .whenCompleteAsync((done, failure) -> {}, plans.loop()))
                 .thenApply(proposed -> Reply.json(200, proposed));
-    }
-
-    private static Function<MoveAdvisor, PlanProposal> advice(Goal goal) {
-        Optional<String> to = Optional.ofNullable(goal.to());
-        boolean bare = to.isEmpty() && goal.placement() == null && goal.idle() == null;
-        if ("rebalance".equals(goal.kind()) && bare) {
-            return MoveAdvisor::rebalance;
-        }
-        if ("split-hot".equals(goal.kind()) && bare) {
-            return MoveAdvisor::splitHot;
-        }
-        if ("archive".equals(goal.kind()) && goal.idle() != null && goal.placement() == null) {
-            return adviser -> adviser.archive(goal.idle(), to);
-        }
-        if ("drain".equals(goal.kind()) && goal.placement() != null && goal.idle() == null) {
-            return adviser -> adviser.drain(goal.placement(), to);
-        }
-        throw Problem.invalid(
-                "invalid-body",
-                "\"kind\" must be rebalance or split-hot alone, archive with \"idle\", or drain with \"placement\";"
-                        + " the last two also take \"to\"");
     }
 }

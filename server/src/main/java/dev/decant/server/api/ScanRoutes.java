@@ -74,7 +74,7 @@ public final class ScanRoutes implements RouteGroup {
         if (call.query("segments").isPresent() && !start.liesIn(segment)) {
             throw Problem.invalid("invalid-cursor", "pass a cursor with the segment and segments that it came from");
         }
-        return read(call, start, limit)
+        return read(call, start, limit, exact)
                 .thenCompose(scanned -> render(
                         call, scanned, exact, cursors, new Position(scanned.table(), scanned.rest()).toString()));
     }
@@ -118,7 +118,7 @@ public final class ScanRoutes implements RouteGroup {
     }
 
     /** Whoever deleted a table took it from its readers, so only an operator sees what is retained. */
-    private CompletableFuture<Documents.Scanned> read(ApiCall call, Position at, int limit) {
+    private CompletableFuture<Documents.Scanned> read(ApiCall call, Position at, int limit, boolean isBackup) {
         // Reads a deleted table whose mirror is dead. Off, since it lacks any write that only the mirror still has.
         // Turn it on if that ring is gone for good. Not measured; journal 1413.
         boolean primaryOnly = InputValidation.flag(call, "primaryOnly");
@@ -128,7 +128,7 @@ public final class ScanRoutes implements RouteGroup {
             if (primaryOnly) {
                 throw Problem.invalid("invalid-primaryOnly", "primaryOnly needs deleted=true");
             }
-            return documents.scan(at.table(), at.span(), limit);
+            return documents.scan(at.table(), at.span(), limit, !isBackup);
         }
 
         call.require(Role.OPERATOR);

@@ -3,6 +3,7 @@ package dev.decant.server.api;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.decant.mover.config.Durations;
 import dev.decant.operations.backup.BackupCommands;
+import dev.decant.operations.plan.Pins;
 import dev.decant.operations.tables.HomeCommands;
 import dev.decant.operations.tables.TableCommands;
 import dev.decant.operations.tables.TableRequest;
@@ -22,14 +23,16 @@ import dev.decant.server.http.Routes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, showing and deleting tables. */
-public record TableRoutes(TableCommands tables, HomeCommands homes, BackupCommands backups, Ports ports)
+public record TableRoutes(TableCommands tables, HomeCommands homes, BackupCommands backups, Pins pins, Ports ports)
         implements RouteGroup {
     private static final TablePrefixFilter LISTING = new TablePrefixFilter("tables");
     private static final Duration PATIENCE_FOR_SIZES = Duration.ofSeconds(3);
@@ -70,8 +73,9 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
             @Nullable String keySeparator,
             String home,
             boolean restoring,
-            @Nullable String restoreFailed) {
-        static TableJson of(TableStatus table, Grant reader) {
+            @Nullable String restoreFailed,
+            boolean pinned) {
+        static TableJson of(TableStatus table, Set<TableRef> pinned, Grant reader) {
             MoveJson move = table.move().map(it -> MoveJson.of(it, reader)).orElse(null);
             return new TableJson(
                     table.table().name(),
@@ -83,7 +87,8 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
                     table.separator().isEmpty() ? null : table.separator(),
                     table.home(),
                     table.isRestoring(),
-                    table.restoreFailure().orElse(null));
+                    table.restoreFailure().orElse(null),
+                    pinned.contains(table.table()));
         }
     }
 
@@ -114,6 +119,13 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
         routes.put("/v1/tables/{table}/home", Role.OPERATOR, this::giveHome)
                 .withQuery("id")
                 .actingOnEveryRepeat();
+        routes.put("/v1/tables/{table}/pin", Role.OPERATOR, call -> pin(call, true))
+                .withQuery("id")
+                .withoutBody()
+                .actingOnEveryRepeat();
+        routes.delete("/v1/tables/{table}/pin", Role.OPERATOR, call -> pin(call, false))
+                .withQuery("id")
+                .actingOnEveryRepeat();
         routes.delete("/v1/tables/{table}", Role.OPERATOR, this::delete).withQuery("retain", "id");
         routes.get("/v1/tables/{table}/deleted", Role.OPERATOR, this::listDeleted);
     }
@@ -121,17 +133,44 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
     private CompletableFuture<Reply> list(ApiCall call) {
         // Gives each table's size. Off, since it asks the storage nodes. Turn it on for a list that a person reads. Not
         // measured; journal 1961.
-        if (!InputValidation.flag(call, "sizes")) {
-            return LISTING.page(call, tables::list, table -> TableJson.of(table, call.grant()));
-        }
+        boolean withSizes = InputValidation.flag(call, "sizes");
         Map<String, Long> sizes = new HashMap<>();
+        Set<TableRef> pinned = new HashSet<>();
         return LISTING.page(
                 call,
                 (prefix, from, limit) -> tables.list(prefix, from, limit)
-                        .thenCompose(page -> measure(page.items(), sizes).thenApply(measured -> page)),
-                table -> new Sized(
-                        TableJson.of(table, call.grant()),
-                        sizes.get(table.table().name())));
+                        .thenCompose(page -> CompletableFuture.allOf(
+                                        pinnedAmong(page.items()).thenAccept(pinned::addAll),
+                                        withSizes ? measure(page.items(), sizes) : Async.done())
+                                .thenApply(read -> page)),
+                table -> withSizes
+                        ? new Sized(
+                                TableJson.of(table, pinned, call.grant()),
+                                sizes.get(table.table().name()))
+                        : TableJson.of(table, pinned, call.grant()));
+    }
+
+    private CompletableFuture<Set<TableRef>> pinnedAmong(List<TableStatus> inOrder) {
+        return inOrder.isEmpty()
+                ? CompletableFuture.completedFuture(Set.of())
+                : pins.between(
+                        inOrder.get(0).table().name(),
+                        inOrder.get(inOrder.size() - 1).table().name());
+    }
+
+    private CompletableFuture<Reply> show(int status, TableStatus table, ApiCall call) {
+        return pinnedAmong(List.of(table))
+                .thenApply(pinned -> Reply.json(status, TableJson.of(table, pinned, call.grant())));
+    }
+
+    private CompletableFuture<Reply> pin(ApiCall call, boolean isPinned) {
+        TableRef which = InputValidation.table(call.table(), call.query("id"));
+        return tables.describe(call.table()).thenCompose(table -> {
+            if (!which.allows(table.table().incarnation().orElseThrow())) {
+                throw which.notFound();
+            }
+            return pins.set(table.table(), isPinned).thenCompose(set -> show(200, table, call));
+        });
     }
 
     /** The list is worth showing while storage nodes are down, so a size that does not come in time is left out. */
@@ -152,7 +191,10 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
     }
 
     private CompletableFuture<Reply> describe(ApiCall call) {
-        return tables.describe(call.table()).thenApply(table -> Reply.json(200, TableJson.of(table, call.grant())));
+        return tables.describe(call.table())
+                .thenCombine(
+                        pins.between(call.table(), call.table()),
+                        (table, pinned) -> Reply.json(200, TableJson.of(table, pinned, call.grant())));
     }
 
     private CompletableFuture<Reply> listDeleted(ApiCall call) {
@@ -185,15 +227,17 @@ public record TableRoutes(TableCommands tables, HomeCommands homes, BackupComman
                                 source.choiceFor(call),
                                 call.idempotencyKey(),
                                 call.grant().actor()))
-                .thenApply(created ->
-                        Reply.json(created.isNew() ? 202 : 200, TableJson.of(created.table(), call.grant())));
+                .thenCompose(created -> created.isNew()
+                        ? CompletableFuture.completedFuture(
+                                Reply.json(202, TableJson.of(created.table(), Set.of(), call.grant())))
+                        : show(200, created.table(), call));
     }
 
     private CompletableFuture<Reply> giveHome(ApiCall call) {
         return homes.give(
                         InputValidation.table(call.table(), call.query("id")),
                         call.body(Home.class).home())
-                .thenApply(table -> Reply.json(202, TableJson.of(table, call.grant())));
+                .thenCompose(table -> show(202, table, call));
     }
 
     private CompletableFuture<Reply> delete(ApiCall call) {

@@ -20,6 +20,7 @@ import dev.decant.protocol.row.Storage;
 import dev.decant.protocol.support.Async;
 import dev.decant.sim.Deployment;
 import dev.decant.sim.World;
+import dev.decant.sim.machine.Answers;
 import dev.decant.sim.nodes.SimulatedStore;
 import dev.decant.sim.nodes.StoreWorld;
 import dev.decant.store.port.StoreLimits;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -80,6 +82,30 @@ final class Fleet {
         tables.forEach(name -> ask(
                 EAST,
                 server -> Async.forEach(keys, 16, key -> server.documents().put(TableRef.named(name), key, DOCUMENT))));
+    }
+
+    /** Reads so many keys a second in that site, whatever becomes of the requests, until the result is run. */
+    Runnable read(int site, String table, int perSecond, IntFunction<String> keyOf) {
+        boolean[] isOn = {true};
+        int[] sent = {0};
+        Runnable[] next = new Runnable[1];
+        next[0] = () -> {
+            if (isOn[0]) {
+                Key key = Key.of(keyOf.apply(sent[0]++));
+                Answers.detach(deployment
+                        .serversOf(site)
+                        .get(0)
+                        .ask(server -> server.documents().get(TableRef.named(table), key)));
+                world.timeline().after(1_000_000_000L / perSecond, next[0]);
+            }
+        };
+        next[0].run();
+        return () -> isOn[0] = false;
+    }
+
+    void pin(int site, String table, boolean isPinned) {
+        TableRef ref = table(table).table();
+        ask(site, server -> server.pins().set(ref, isPinned).thenApply(set -> true));
     }
 
     void cap(long bytesPerSecond) {
