@@ -26,15 +26,17 @@ final class WorkQueue {
     /** @param leavesBy only for a slice of a piece that has begun */
     private record Waiter(WorkPriority priority, OptionalLong leavesBy, long arrival, Thread thread) {
         /** A piece that has begun holds memory and a thread, so it goes before any new piece of a move but a small one. */
-        int rank() {
-            return leavesBy.isPresent()
-                    ? 2 * Math.min(priority.ordinal(), WorkPriority.SMALL.ordinal()) + 1
-                    : 2 * priority.ordinal();
+        WorkPriority rank() {
+            return isSlice() && priority.compareTo(WorkPriority.SMALL) > 0 ? WorkPriority.SMALL : priority;
+        }
+
+        boolean isSlice() {
+            return leavesBy.isPresent();
         }
     }
 
-    private final NavigableSet<Waiter> waiting =
-            new TreeSet<>(Comparator.comparingInt(Waiter::rank).thenComparingLong(Waiter::arrival));
+    private final NavigableSet<Waiter> waiting = new TreeSet<>(
+            Comparator.comparing(Waiter::rank).thenComparing(Waiter::isSlice).thenComparingLong(Waiter::arrival));
 
     private volatile double cores = Double.POSITIVE_INFINITY;
     private volatile boolean takesRests;
@@ -106,7 +108,7 @@ final class WorkQueue {
     private synchronized long tryLeave(Waiter waiter, long costNanos) {
         long now = System.nanoTime();
         long wait = waiter.thread().isInterrupted() ? 0 : waitOf(waiter, now);
-        if (waiter.leavesBy().isPresent()) {
+        if (waiter.isSlice()) {
             wait = isHeld() ? 0 : Math.min(wait, waiter.leavesBy().getAsLong() - now);
         }
         if (wait <= 0) {
@@ -142,9 +144,7 @@ final class WorkQueue {
     }
 
     private boolean mayRun(Waiter waiter, long now) {
-        return now - heldUntil >= 0
-                || waiter.priority() == WorkPriority.HANDOVER
-                || waiter.leavesBy().isPresent();
+        return now - heldUntil >= 0 || waiter.priority() == WorkPriority.HANDOVER || waiter.isSlice();
     }
 
     private @Nullable Waiter first(long now) {

@@ -7,6 +7,7 @@ import dev.decant.mover.pacing.BackgroundControl;
 import dev.decant.mover.pacing.Chunk;
 import dev.decant.mover.pacing.EvenStarts;
 import dev.decant.mover.pacing.Pacer;
+import dev.decant.mover.pacing.Precedence;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
@@ -140,10 +141,16 @@ class PacerTest {
     private CompletableFuture<?> chunks(Pacer pacer, int count, boolean small, long expectedBytes, long bytes) {
         return Async.map(
                 Collections.nCopies(count, new Chunk(1, 1, bytes)),
-                chunk -> pacer.run(small ? Pacer.Lane.SMALL : Pacer.Lane.COPY, Set.of(), expectedBytes, priority -> {
-                    priorities.add(priority);
-                    return Async.sleep(ports.loop(), Duration.ofMillis(100)).thenApply(slept -> chunk);
-                }));
+                chunk -> pacer.run(
+                        small ? Pacer.Lane.SMALL : Pacer.Lane.COPY,
+                        Precedence.Rank.NONE,
+                        Set.of(),
+                        expectedBytes,
+                        priority -> {
+                            priorities.add(priority);
+                            return Async.sleep(ports.loop(), Duration.ofMillis(100))
+                                    .thenApply(slept -> chunk);
+                        }));
     }
 
     private double secondsFor(CompletableFuture<?> work) {

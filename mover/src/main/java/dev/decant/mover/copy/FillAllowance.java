@@ -1,5 +1,6 @@
 package dev.decant.mover.copy;
 
+import dev.decant.mover.pacing.Precedence;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ScanAllowance;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +14,20 @@ public final class FillAllowance {
     /** Two replicas' estimates of one size may differ by this part of it. */
     private static final int PARTS_OF_AN_ERROR = 16;
 
+    private final Precedence.Rank rank;
     private long size;
     private ScanAllowance ofPass = new ScanAllowance(0);
     private boolean isOverdue;
     private CompletableFuture<Void> review = Async.done();
+
+    public FillAllowance(Precedence.Rank rank) {
+        this.rank = rank;
+    }
+
+    /** Among the site's moves. */
+    Precedence.Rank rank() {
+        return rank;
+    }
 
     /** @param measured the table's size, or 0 if this pass has not asked for it */
     void beginPass(long measured, long least) {

@@ -3,6 +3,7 @@ package dev.decant.mover.groups;
 import dev.decant.mover.copy.FillAllowance;
 import dev.decant.mover.copy.PassRunner;
 import dev.decant.mover.groups.StorageOwners.Owner;
+import dev.decant.mover.pacing.Precedence;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Step;
@@ -60,7 +61,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
     }
 
     /** Done when a quorum serves every shard of the target. Gives what the load went through. */
-    CompletableFuture<CopyTotals> fill(MoveTask task, Storage from, Storage to) {
+    CompletableFuture<CopyTotals> fill(MoveTask task, Storage from, Storage to, Precedence.Rank rank) {
         String move = task.order().moveId();
         RangePass load = new RangePass(
                 task.table(),
@@ -70,7 +71,7 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
                 from,
                 to,
                 HashRange.ALL);
-        FillAllowance allowance = new FillAllowance();
+        FillAllowance allowance = new FillAllowance(rank);
         return owners.record(to, Owner.of(task))
                 .thenCompose(recorded -> replicas.group(Shard.of(to, 0).group()))
                 .thenCompose(group -> passes.runBeside(group::isIn, load, allowance, task::isWanted))
@@ -107,9 +108,12 @@ public record Copies(Replicas replicas, StorageOwners owners, PassRunner passes)
         replicas.store()
                 .events()
                 .record(Event.FILL_REPEATED, load.subject(), "group " + Group.nameOf(shard.group()) + " of " + to);
-        FillAllowance allowance = new FillAllowance();
-        return passes.run(load, allowance, wanted)
-                .thenCompose(loaded -> verify(load, allowance, wanted))
+        // The rank of a move's own fill would do too, but clients may be waiting for a lost shard, and either is rare.
+        return passes.precedence()
+                .during(Precedence.HIGHEST, rank -> {
+                    FillAllowance allowance = new FillAllowance(rank);
+                    return passes.run(load, allowance, wanted).thenCompose(loaded -> verify(load, allowance, wanted));
+                })
                 .thenCompose(verified -> requireFilled(shard));
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.copy.ChunkCopier;
 import dev.decant.mover.pacing.Chunk;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.row.HashRange;
@@ -38,8 +39,8 @@ public final class FillChunks {
         }
     }
 
-    /** Overdue loads queue apart, or they would go no faster than those that wait for the budget. */
-    private record Destination(long group, boolean isOverdue) {}
+    /** Each kind of load queues apart, or an overdue one would go no faster than those that wait for the budget. */
+    private record Destination(long group, WorkPriority priority) {}
 
     private final Replicas replicas;
     private final Settings settings;
@@ -73,7 +74,11 @@ public final class FillChunks {
             }
 
             @Override
-            public CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority priority) {
+            public CompletableFuture<Chunk> next(HashRange rest, long reach, WorkPriority wanted) {
+                WorkPriority priority = wanted == WorkPriority.OUTRANKED
+                                && !replicas.store().level().hasReached(FormatLevel.V5)
+                        ? WorkPriority.MOVE
+                        : wanted;
                 Supplier<CompletableFuture<Chunk>> chunk = () -> replicas.baselines()
                         .of(pass)
                         .thenCompose(sieves -> send(pass, sieves, copies(), rest, reach, priority));
@@ -81,8 +86,7 @@ public final class FillChunks {
                         ? largeLoads
                                 .computeIfAbsent(
                                         new Destination(
-                                                Shard.of(pass.to(), rest.from()).group(),
-                                                priority == WorkPriority.OVERDUE),
+                                                Shard.of(pass.to(), rest.from()).group(), priority),
                                         first -> new ConcurrencyLimiter(settings.limits()::lanes))
                                 .pass(chunk)
                         : chunk.get();

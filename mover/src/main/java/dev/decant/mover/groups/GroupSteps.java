@@ -5,6 +5,7 @@ import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.mover.pacing.CarryRounds;
 import dev.decant.mover.pacing.Pacer;
 import dev.decant.mover.pacing.Places;
+import dev.decant.mover.pacing.Precedence;
 import dev.decant.protocol.Safeguard;
 import dev.decant.protocol.catalog.CopyTotals;
 import dev.decant.protocol.catalog.Fact;
@@ -91,7 +92,7 @@ public final class GroupSteps implements StepWork {
                         (task.order().kind() == Order.Kind.CREATION ? open(task) : recordDepartures(task, incarnation))
                                 .thenCompose(
                                         opened -> Erasures.noteUndone(ports.metadata(), settings.site(), incarnation))
-                                .thenCompose(noted -> carry(task, incarnation, handovers))
+                                .thenCompose(noted -> carry(task, incarnation, handovers, Precedence.Rank.NONE))
                                 .thenCompose(carried -> carryBack(task, incarnation));
                     case COPIED ->
                         settings.withEverySite(
@@ -176,7 +177,7 @@ public final class GroupSteps implements StepWork {
     }
 
     private CompletableFuture<Void> carryUnlessNeedless(MoveTask task, TableIncarnation incarnation, long deadline) {
-        return carry(task, incarnation, handovers)
+        return carry(task, incarnation, handovers, Precedence.Rank.NONE)
                 .exceptionallyCompose(failure -> terms(task, incarnation)
                         .areKept()
                         .thenCompose(areKept -> {
@@ -226,11 +227,16 @@ public final class GroupSteps implements StepWork {
             // Should an earlier order's promotion surface, the later steps carry from its target.
             return open(task).thenApply(opened -> CopyTotals.NONE);
         }
-        return isFilledHere(task, target)
-                .thenCompose(fills -> fills
-                        ? requireMarkers(task, incarnation).thenCompose(kept -> copies.fill(task, source.get(), target))
-                        : CompletableFuture.completedFuture(CopyTotals.NONE))
-                .thenCompose(tally -> carry(task, incarnation, moves).thenApply(carried -> tally));
+        Precedence precedence = copies.passes().precedence();
+        return precedence.during(
+                task.order().terms().priority(),
+                rank -> isFilledHere(task, target)
+                        .thenCompose(fills -> fills
+                                ? requireMarkers(task, incarnation)
+                                        .thenCompose(kept -> copies.fill(task, source.get(), target, rank))
+                                : CompletableFuture.completedFuture(CopyTotals.NONE))
+                        .thenCompose(
+                                tally -> carry(task, incarnation, moves, rank).thenApply(carried -> tally)));
     }
 
     private CompletableFuture<Void> requireMarkers(MoveTask task, TableIncarnation incarnation) {
@@ -375,15 +381,16 @@ public final class GroupSteps implements StepWork {
                                 .top()
                                 .confirmation(Step.MIRRORING, settings.site())
                                 .isEmpty()
-                ? carry(task, incarnation, handovers)
-                : terms(task, incarnation).around(() -> carry(task, incarnation, handovers));
+                ? carry(task, incarnation, handovers, Precedence.Rank.NONE)
+                : terms(task, incarnation).around(() -> carry(task, incarnation, handovers, Precedence.Rank.NONE));
     }
 
-    private CompletableFuture<Void> carry(MoveTask task, TableIncarnation incarnation, Pacer pacer) {
+    private CompletableFuture<Void> carry(
+            MoveTask task, TableIncarnation incarnation, Pacer pacer, Precedence.Rank rank) {
         Optional<Storage> target = task.order().target();
         List<Storage> sources = carriedFrom(task, incarnation);
         CarryRounds rounds =
-                new CarryRounds(ports.loop(), pacer, settings.limits().shortRound(), backlogOf(incarnation));
+                new CarryRounds(ports.loop(), pacer, rank, settings.limits().shortRound(), backlogOf(incarnation));
         task.mayWaitFor(rounds::obstacle);
         return Async.repeatWhile(
                         () -> !sources.isEmpty() && rounds.beginNext(),

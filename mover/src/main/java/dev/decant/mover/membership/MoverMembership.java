@@ -3,16 +3,20 @@ package dev.decant.mover.membership;
 import dev.decant.mover.config.Limits;
 import dev.decant.protocol.lease.HeartbeatTable;
 import dev.decant.protocol.lease.Runs;
+import dev.decant.protocol.level.ClusterLevel;
+import dev.decant.protocol.level.FormatLevel;
 import dev.decant.protocol.move.RangePass;
 import dev.decant.protocol.port.MetadataPartition;
 import dev.decant.protocol.port.Ports;
 import dev.decant.protocol.support.PeriodicTask;
 import dev.decant.protocol.support.RecordCodec;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -23,17 +27,27 @@ public final class MoverMembership {
 
     public static final MetadataPartition PARTITION = Runs.Kind.MOVER.partition();
 
+    /** @param priority of the move that the pass is for */
+    public record Offer(RangePass pass, Optional<Integer> priority) {}
+
+    /** @param highest the priority of the foremost move that the mover is copying */
+    private record Beat(List<Offer> offers, Optional<Integer> highest) {}
+
     private final Limits limits;
+    private final ClusterLevel level;
     private final String run;
     private final HeartbeatTable runs;
     private final PeriodicTask heartbeats;
-    private final Set<RangePass> offered = new LinkedHashSet<>();
+    private final Map<RangePass, Offer> offered = new LinkedHashMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private List<String> members = List.of();
-    private List<RangePass> wanted = List.of();
+    private List<Offer> wanted = List.of();
+    private Supplier<Optional<Integer>> ownHighest = Optional::empty;
+    private Optional<Integer> othersHighest = Optional.empty();
     private long counter;
 
-    public MoverMembership(Ports ports, Limits limits, String run) {
+    public MoverMembership(Ports ports, Limits limits, ClusterLevel level, String run) {
+        this.level = level;
         this.limits = limits;
         this.run = run;
         this.runs = new HeartbeatTable(ports, limits, PARTITION);
@@ -71,8 +85,8 @@ public final class MoverMembership {
         listeners.add(listener);
     }
 
-    public void offer(RangePass pass) {
-        offered.add(pass);
+    public void offer(Offer offer) {
+        offered.put(offer.pass, offer);
         heartbeats.hurry();
     }
 
@@ -81,12 +95,22 @@ public final class MoverMembership {
     }
 
     /** What the other movers offer. */
-    public List<RangePass> wanted() {
+    public List<Offer> wanted() {
         return wanted;
     }
 
+    /** Has each heartbeat tell the highest priority among the moves that this mover is copying. */
+    public void tellHighest(Supplier<Optional<Integer>> priority) {
+        ownHighest = priority;
+    }
+
+    /** The highest that the other movers have told. */
+    public Optional<Integer> othersHighest() {
+        return othersHighest;
+    }
+
     private CompletableFuture<?> beat() {
-        byte[] value = encode(List.copyOf(offered));
+        byte[] value = encode(new Beat(List.copyOf(offered.values()), ownHighest.get()));
         return runs.write(run, ++counter, value)
                 .thenCompose(written -> runs.read())
                 .thenCompose(seen -> {
@@ -99,9 +123,11 @@ public final class MoverMembership {
     }
 
     private void meet(List<HeartbeatTable.Seen> others) {
-        wanted = others.stream()
-                .flatMap(it -> RecordCodec.read(it.row().value(), in -> in.list(RangePass::read)).stream())
+        List<Beat> beats = others.stream()
+                .map(it -> RecordCodec.read(it.row().value(), MoverMembership::decode))
                 .toList();
+        wanted = beats.stream().flatMap(it -> it.offers.stream()).toList();
+        othersHighest = beats.stream().flatMap(it -> it.highest.stream()).max(Integer::compare);
         List<String> now = Stream.concat(
                         Stream.of(run), others.stream().map(it -> it.row().key()))
                 .map(HeartbeatTable::nameOf)
@@ -121,7 +147,24 @@ public final class MoverMembership {
         return bits ^ (bits >>> 31);
     }
 
-    private static byte[] encode(List<RangePass> offered) {
-        return RecordCodec.out().list(offered, (out, pass) -> pass.write(out)).seal();
+    /** The priorities follow the passes, since earlier releases know only those. */
+    private byte[] encode(Beat beat) {
+        RecordCodec.Out record = RecordCodec.out().list(beat.offers, (out, offer) -> offer.pass.write(out));
+        if (level.hasReached(FormatLevel.V5) && (beat.highest.isPresent() || !beat.offers.isEmpty())) {
+            record.optional(beat.highest, (out, it) -> out.number(it));
+            beat.offers.forEach(offer -> record.optional(offer.priority, (out, it) -> out.number(it)));
+        }
+        return record.seal();
+    }
+
+    private static Beat decode(RecordCodec.In in) {
+        List<RangePass> passes = in.list(RangePass::read);
+        boolean hasPriorities = in.hasMore();
+        Supplier<Optional<Integer>> priority =
+                () -> hasPriorities ? in.optional(it -> (int) it.number()) : Optional.empty();
+        Optional<Integer> highest = priority.get();
+        List<Offer> offers = new ArrayList<>();
+        passes.forEach(pass -> offers.add(new Offer(pass, priority.get())));
+        return new Beat(offers, highest);
     }
 }

@@ -29,6 +29,7 @@ public final class CarryRounds {
 
     private final ProtocolLoop loop;
     private final Pacer pacer;
+    private final Precedence.Rank rank;
     private final long shortNanos;
     private int rounds;
     private long allowance;
@@ -41,9 +42,10 @@ public final class CarryRounds {
     private boolean hasCarried;
 
     /** @param backlog for about how long clients have written to the source alone, or since the last round */
-    public CarryRounds(ProtocolLoop loop, Pacer pacer, Duration shortRound, Duration backlog) {
+    public CarryRounds(ProtocolLoop loop, Pacer pacer, Precedence.Rank rank, Duration shortRound, Duration backlog) {
         this.loop = loop;
         this.pacer = pacer;
+        this.rank = rank;
         this.shortNanos = shortRound.toNanos();
         this.allowance = Math.max(2 * shortNanos, TimeUnit.NANOSECONDS.convert(backlog) / PARTS_OF_THE_BACKLOG);
     }
@@ -70,7 +72,7 @@ public final class CarryRounds {
     public CompletableFuture<Outcome> run(
             Set<Long> groups, Function<Supplier<Pace>, CompletableFuture<Outcome>> carry) {
         Outcome[] outcome = {Outcome.DONE};
-        return pacer.run(Pacer.Lane.SMALL, groups, 0, priority -> {
+        return pacer.run(Pacer.Lane.SMALL, rank, groups, 0, priority -> {
                     reckon(1);
                     return Async.call(() -> carry.apply(this::pace))
                             .whenComplete((carried, failure) -> reckon(-1))

@@ -5,6 +5,8 @@ import dev.decant.protocol.port.WorkPriority;
 import dev.decant.protocol.support.Async;
 import dev.decant.protocol.support.ByteRateLimiter;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,9 @@ public final class Pacer {
         OVERDUE
     }
 
+    /** So does each priority, since chunks that are outranked stay long at the nodes. */
+    private record LaneKey(Lane lane, int priority) {}
+
     private final Ports ports;
     private final BackgroundControl control;
     private final WorkPriority priority;
@@ -45,10 +50,7 @@ public final class Pacer {
     private final LongSupplier most;
     private final ByteRateLimiter cap;
     private final IntSupplier lanes;
-    private final ChunkLane copies;
-    private final ChunkLane checks;
-    private final ChunkLane small;
-    private final ChunkLane overdue;
+    private final Map<LaneKey, ChunkLane> byKey = new HashMap<>();
     private int running;
     private double bytesBehind;
     private long reckonedAt;
@@ -72,12 +74,6 @@ public final class Pacer {
         this.most = most;
         this.cap = new ByteRateLimiter(ports.loop(), most);
         this.lanes = lanes;
-        BooleanSupplier isHeldBack = () -> isHeld() || cap.hasWaiters();
-        this.copies = new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, isHeldBack);
-        this.checks = new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, isHeldBack);
-        this.small = new ChunkLane(
-                ports.loop(), () -> SMALL_LANES_PER_LANE * lanes.getAsInt(), SMALL_CHUNK_IS_DUE, isHeldBack);
-        this.overdue = new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, this::isHeld);
     }
 
     public int lanes() {
@@ -89,26 +85,38 @@ public final class Pacer {
         return most.getAsLong();
     }
 
+    private ChunkLane newLane(LaneKey key) {
+        BooleanSupplier isHeldBack = () -> isHeld() || cap.hasWaiters();
+        return switch (key.lane) {
+            case SMALL ->
+                new ChunkLane(
+                        ports.loop(), () -> SMALL_LANES_PER_LANE * lanes.getAsInt(), SMALL_CHUNK_IS_DUE, isHeldBack);
+            case COPY, CHECK -> new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, isHeldBack);
+            case OVERDUE -> new ChunkLane(ports.loop(), lanes, LARGE_CHUNK_IS_DUE, this::isHeld);
+        };
+    }
+
     /** @param groups those whose replicas do the work */
     public CompletableFuture<Chunk> run(
-            Lane lane, Set<Long> groups, long expectedBytes, Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
-        ChunkLane places =
-                switch (lane) {
-                    case SMALL -> small;
-                    case COPY -> copies;
-                    case CHECK -> checks;
-                    case OVERDUE -> overdue;
-                };
+            Lane lane,
+            Precedence.Rank rank,
+            Set<Long> groups,
+            long expectedBytes,
+            Function<WorkPriority, CompletableFuture<Chunk>> chunk) {
+        ChunkLane places = byKey.computeIfAbsent(new LaneKey(lane, rank.priority()), this::newLane);
         if (lane == Lane.OVERDUE) {
             return places.pass(groups, () -> awaitRelease().thenCompose(released -> chunk.apply(WorkPriority.OVERDUE)));
         }
         return places.pass(
                 groups,
-                () -> awaitTurn(expectedBytes).thenCompose(turn -> {
+                () -> awaitTurn(expectedBytes, rank.priority()).thenCompose(turn -> {
                     reckon(1, expectedBytes);
-                    WorkPriority now = priorityFor(expectedBytes);
+                    WorkPriority now = rank.isOutranked() ? WorkPriority.OUTRANKED : priorityFor(expectedBytes);
                     return Async.call(() -> chunk.apply(now)).whenComplete((done, failure) -> {
                         long unexpected = (done == null ? 0 : done.bytes()) - expectedBytes;
+                        if (failure == null) {
+                            rank.noteProgress();
+                        }
                         cap.charge(unexpected);
                         reckon(-1, unexpected);
                     });
@@ -143,8 +151,12 @@ public final class Pacer {
 
     /** Done when neither a hold nor the greatest rate stands in the way. */
     public CompletableFuture<Void> awaitTurn(long bytes) {
+        return awaitTurn(bytes, 0);
+    }
+
+    private CompletableFuture<Void> awaitTurn(long bytes, int ofMove) {
         return control.waitWhile(this::isHeld)
-                .thenCompose(released -> cap.acquire(bytes))
+                .thenCompose(released -> cap.acquire(bytes, ofMove))
                 .thenCompose(paid -> control.waitWhile(this::isHeld));
     }
 

@@ -9,7 +9,8 @@ import dev.decant.protocol.support.Async;
 import java.util.List;
 
 /**
- * This mover's part of a rate that an operator has set for the site. The movers that have work divide it equally. Only
+ * This mover's part of a rate that an operator has set for the site. The movers that have work divide it equally, unless they are
+ * {@linkplain Precedence outranked}. Only
  * such a mover asks for its part, so asking is what tells the others, and without a rate nothing is written.
  */
 public final class RateShare {
@@ -18,9 +19,13 @@ public final class RateShare {
 
     private static final double PASSES = 1 + VERIFICATION;
 
+    /** The one byte of a row. Earlier releases write 0, and do not read it. */
+    private static final byte OUTRANKED = 1;
+
     private final Ports ports;
     private final Limits limits;
     private final MoverMembership membership;
+    private final Precedence precedence;
     private final String run;
     private final HeartbeatTable busyRuns;
     private long counter;
@@ -28,7 +33,8 @@ public final class RateShare {
     private int busyMovers;
     private long countedAt;
 
-    public RateShare(Ports ports, Limits limits, MoverMembership membership, String run) {
+    public RateShare(Ports ports, Limits limits, MoverMembership membership, Precedence precedence, String run) {
+        this.precedence = precedence;
         this.ports = ports;
         this.limits = limits;
         this.membership = membership;
@@ -39,6 +45,9 @@ public final class RateShare {
     /** How many bytes a second this mover's passes may go over, if the site's tables are to move at that rate. */
     public long of(long siteRate) {
         tellOthers();
+        if (precedence.isMoverOutranked()) {
+            return 1;
+        }
         boolean isCounted = busyMovers > 0
                 && ports.loop().nanos() - countedAt < limits.moverSilence().toNanos();
         return Math.max(1, (long) (PASSES * siteRate / (isCounted ? busyMovers : membership.size())));
@@ -50,7 +59,8 @@ public final class RateShare {
         }
         hasJustTold = true;
         Async.whenEnded(
-                Async.call(() -> busyRuns.write(run, ++counter, new byte[1]))
+                Async.call(() -> busyRuns.write(
+                                run, ++counter, new byte[] {precedence.isMoverOutranked() ? OUTRANKED : 0}))
                         .thenCompose(written -> busyRuns.read())
                         .thenCompose(seen -> {
                             count(seen);
@@ -62,6 +72,7 @@ public final class RateShare {
     private void count(List<HeartbeatTable.Seen> seen) {
         long others = seen.stream()
                 .filter(it -> it.still().compareTo(limits.moverSilence()) < 0)
+                .filter(it -> it.row().value()[0] != OUTRANKED)
                 .map(it -> HeartbeatTable.nameOf(it.row().key()))
                 .filter(name -> !name.equals(HeartbeatTable.nameOf(run)))
                 .distinct()

@@ -3,10 +3,11 @@ package dev.decant.mover.copy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.decant.mover.pacing.Precedence;
 import org.junit.jupiter.api.Test;
 
 class FillAllowanceTest {
-    private final FillAllowance allowance = new FillAllowance();
+    private final FillAllowance allowance = new FillAllowance(Precedence.Rank.NONE);
 
     private boolean isOverdueAfter(long bytes, long sizeByThen) {
         allowance.spend(bytes, () -> completedFuture(sizeByThen)).join();

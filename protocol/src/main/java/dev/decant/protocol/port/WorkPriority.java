@@ -19,6 +19,8 @@ public enum WorkPriority implements Coded {
     VERIFY(7),
     /** Filling a move's target. */
     MOVE(5),
+    /** The same, while a move of a higher priority is copying in the site. Sent only from format level 5. */
+    OUTRANKED(9),
     /** Each replica's slow check of all its rows. */
     ROUTINE(6);
 
@@ -37,12 +39,12 @@ public enum WorkPriority implements Coded {
 
     /** For the later stages of a fill, which new fills must not hold up. */
     public WorkPriority onceBegun() {
-        return this == MOVE ? VERIFY : this;
+        return this == MOVE || this == OUTRANKED ? VERIFY : this;
     }
 
     /** For a piece of about this size. Each node decides that for itself. */
     public WorkPriority forBytes(long bytes) {
-        return isOfMove() && bytes <= SMALL_BYTES ? SMALL : this;
+        return isOfMove() && this != OUTRANKED && bytes <= SMALL_BYTES ? SMALL : this;
     }
 
     /** For work that clients' writes are outrunning. A handover then has no pace at all, since overdue work would wait for a hold. */
@@ -56,6 +58,6 @@ public enum WorkPriority implements Coded {
     }
 
     public boolean isOfMove() {
-        return this == SMALL || this == VERIFY || this == MOVE;
+        return this == SMALL || this == VERIFY || this == MOVE || this == OUTRANKED;
     }
 }

@@ -2,8 +2,9 @@ package dev.decant.protocol.support;
 
 import dev.decant.protocol.port.ProtocolLoop;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -12,11 +13,13 @@ public final class ByteRateLimiter {
     /** The rate may rise meanwhile. */
     private static final Duration LONGEST_WAIT = Duration.ofMillis(100);
 
-    private record Waiter(long bytes, CompletableFuture<Void> turn) {}
+    private record Waiter(long bytes, int priority, long arrival, CompletableFuture<Void> turn) {}
 
     private final ProtocolLoop loop;
     private final LongSupplier bytesPerSecond;
-    private final Deque<Waiter> waiting = new ArrayDeque<>();
+    private final Queue<Waiter> waiting = new PriorityQueue<>(
+            Comparator.comparingInt(Waiter::priority).reversed().thenComparingLong(Waiter::arrival));
+    private long arrivals;
     private double owed;
     private long owedAt;
     private boolean isTimerSet;
@@ -28,7 +31,12 @@ public final class ByteRateLimiter {
     }
 
     public CompletableFuture<Void> acquire(long bytes) {
-        Waiter waiter = new Waiter(bytes, new CompletableFuture<>());
+        return acquire(bytes, 0);
+    }
+
+    /** It goes before all that wait with a lower priority. */
+    public CompletableFuture<Void> acquire(long bytes, int priority) {
+        Waiter waiter = new Waiter(bytes, priority, arrivals++, new CompletableFuture<>());
         waiting.add(waiter);
         serve();
         return waiter.turn();

@@ -8,7 +8,6 @@ import dev.decant.store.quorum.PatientCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -150,7 +149,9 @@ final class Courier {
     }
 
     private CompletableFuture<Void> restBefore(byte[] part, Turn turn) {
-        Duration rest = load.pace().equals(Optional.of(WorkPriority.MOVE))
+        Duration rest = load.pace()
+                        .filter(it -> it == WorkPriority.MOVE || it == WorkPriority.OUTRANKED)
+                        .isPresent()
                 ? deliveries.bookPart(part.length, bench.ports().workers().cores())
                 : Duration.ZERO;
         if (rest.compareTo(LEAST_REST) < 0) {
