@@ -13,6 +13,7 @@ public final class BatchingDelay {
     private static final int MANY = 64;
     private static final int BATCHES_A_STEP = 6;
     private static final int NODE_CALLS_A_BATCH = 8;
+    private static final int BATCHES_A_COHORT = 10;
     private static final int CHORES_A_PERIOD = 16;
 
     private final Supplier<Duration> longest;
@@ -45,7 +46,12 @@ public final class BatchingDelay {
         return period.multipliedBy(Math.max(1, size / CHORES_A_PERIOD));
     }
 
-    /** The same for calls to the tables' nodes, of which a step makes several in a row. */
+    /** See {@link Cohorts}. */
+    public Duration betweenCohorts() {
+        return gather().multipliedBy(BATCHES_A_COHORT);
+    }
+
+    /** The same as {@link #gather} for calls to the tables' nodes, of which a step makes several in a row. */
     public Duration gatherForNodes() {
         return gather().dividedBy(NODE_CALLS_A_BATCH);
     }

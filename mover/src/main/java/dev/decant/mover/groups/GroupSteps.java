@@ -1,5 +1,8 @@
 package dev.decant.mover.groups;
 
+import dev.decant.store.format.LogVector;
+import dev.decant.protocol.support.SharedRounds;
+import dev.decant.mover.catalog.Cohorts;
 import dev.decant.mover.config.Settings;
 import dev.decant.mover.groups.StorageOwners.Owner;
 import dev.decant.mover.pacing.CarryRounds;
@@ -56,6 +59,8 @@ public final class GroupSteps implements StepWork {
     private final Pacer moves;
     private final Pacer handovers;
     private final MarkerCollection collection;
+    private final Cohorts cohorts;
+    private final SharedRounds<Long, Long, LogVector> leftLogs;
 
     public GroupSteps(
             Ports ports,
@@ -64,7 +69,8 @@ public final class GroupSteps implements StepWork {
             Barriers barriers,
             LostShards lost,
             Pacer moves,
-            Pacer handovers) {
+            Pacer handovers,
+ Cohorts cohorts) {
         this.ports = ports;
         this.settings = settings;
         this.copies = copies;
@@ -72,6 +78,8 @@ public final class GroupSteps implements StepWork {
         this.lost = lost;
         this.moves = moves;
         this.handovers = handovers;
+        this.cohorts = cohorts;
+        this.leftLogs = new SharedRounds<>(Integer.MAX_VALUE, ports.loop()::whenFree, (group, all) -> recordLeftLogs(group));
         this.collection = new MarkerCollection(ports, settings, copies, barriers, lost);
     }
 
@@ -236,7 +244,7 @@ public final class GroupSteps implements StepWork {
                                         .thenCompose(kept -> copies.fill(task, source.get(), target, rank))
                                 : CompletableFuture.completedFuture(CopyTotals.NONE))
                         .thenCompose(
-                                tally -> carry(task, incarnation, moves, rank).thenApply(carried -> tally)));
+                                tally -> (task.order().terms().priority() > 0 ? Async.done() : cohorts.next()).thenCompose(gathered -> carry(task, incarnation, moves, rank)).thenApply(carried -> tally)));
     }
 
     private CompletableFuture<Void> requireMarkers(MoveTask task, TableIncarnation incarnation) {
@@ -280,18 +288,23 @@ public final class GroupSteps implements StepWork {
 
     /** Only what two replicas have, or one lost disk would expire feeds. */
     private CompletableFuture<Void> recordLeftLogs(MoveTask task, Storage source) {
-        StoreClient store = copies.replicas().store();
-        GroupLogs logs = new GroupLogs(store.loop(), store.quorums(), store.limits());
-        LeftLogs left = new LeftLogs(ports.metadata(), settings.limits().partitionPageLines());
+        Departures departures = new Departures(ports.metadata(), settings.limits().partitionPageLines());
         return Async.forEach(
                 Shard.allOf(source).stream().map(Shard::group).distinct().toList(),
                 GROUPS_AT_ONCE,
-                group -> logs.readable(group, 0)
-                        .thenCompose(marks -> left.record(
-                                group,
-                                task.table(),
-                                task.order().moveId(),
-                                marks.body().vector())));
+                group -> leftLogs.join(group, group)
+                        .thenCompose(logged -> logged.isEmpty() ? Async.done() : departures.record(group, task.table(), task.order().moveId(), logged)));
+    }
+
+    /** All tables that leave a group at about the same time share this. */
+    private CompletableFuture<LogVector> recordLeftLogs(long group) {
+        StoreClient store = copies.replicas().store();
+        return new GroupLogs(store.loop(), store.quorums(), store.limits())
+                .readable(group, 0)
+                .thenApply(marks -> marks.body().vector())
+                .thenCompose(logged -> new LeftLogs(ports.metadata(), settings.limits().partitionPageLines())
+                        .record(group, logged)
+                        .thenApply(recorded -> logged));
     }
 
     private CompletableFuture<Void> recordDeparture(MoveTask task, Storage source) {

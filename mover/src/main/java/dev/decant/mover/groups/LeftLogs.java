@@ -35,15 +35,12 @@ public record LeftLogs(MetadataStore metadata, int pageLines) {
     }
 
     /** Each log has a row of its own. Of two whole vectors that race, the store would keep only one. */
-    public CompletableFuture<Void> record(long group, String table, String move, LogVector logged) {
+    public CompletableFuture<Void> record(long group, LogVector logged) {
         List<MetadataRow> rows = logged.logs().stream()
                 .map(log -> Departures.rowOf(
                         Group.nameOf(group) + " " + Long.toHexString(log), LogVector.of(log, logged.at(log))))
                 .toList();
-        return rows.isEmpty()
-                ? Async.done()
-                : metadata.write(LEFT, rows)
-                        .thenCompose(written -> new Departures(metadata, pageLines).record(group, table, move, logged));
+        return rows.isEmpty() ? Async.done() : metadata.write(LEFT, rows);
     }
 
     /** @param groups ascend */

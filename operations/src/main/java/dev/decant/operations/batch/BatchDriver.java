@@ -44,6 +44,8 @@ import java.util.stream.Stream;
 final class BatchDriver {
     private static final int WATCHED_CLOSELY = 32;
     private static final int LEAST_QUEUE = 64;
+    private static final int LOOKS_A_ROUND = 80;
+    private static final int MOST_TURNS = 3;
     /** A small move that has been queued for this long may be waiting for a slow node, which the next ones need not. */
     private static final Duration QUEUED_FOR_LONG = Duration.ofSeconds(45);
 
@@ -254,15 +256,20 @@ final class BatchDriver {
                                         < QUEUED_FOR_LONG.toNanos()));
     }
 
-    /** Those that are passed over take turns, a window's worth in each round, unless all have to hear a wish. */
+    /** Those that are passed over take turns, a window's worth in each round, unless all have to hear a wish. So do small moves when they are many, as each look costs the catalog as much as a step. */
     private List<BatchItem> due(DesiredState desired) {
         List<BatchItem> moving = in(Stage.MOVING);
         long turns = desired.equals(obeyed) && !desired.isCancel()
                 ? 1 + moving.stream().filter(this::isPassedOver).count() / limits.batchWindow()
                 : 1;
+        long smallTurns = desired.equals(obeyed) && !desired.isCancel()
+                ? Math.min(MOST_TURNS, 1 + moving.size() / LOOKS_A_ROUND)
+                : 1;
         long now = rounds++;
         return IntStream.range(0, moving.size())
-                .filter(i -> (i + now) % turns == 0 || !isPassedOver(moving.get(i)))
+                .filter(i -> isPassedOver(moving.get(i))
+                        ? (i + now) % turns == 0
+                        : i < WATCHED_CLOSELY || isLarge(moving.get(i)) || (moving.get(i).move().line() + now) % smallTurns == 0)
                 .mapToObj(moving::get)
                 .toList();
     }
